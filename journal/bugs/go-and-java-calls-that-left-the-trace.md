@@ -9,11 +9,11 @@
 - Go puts an `httptrace` hook in each served request's context, which every net/http client calls. It counts the requests that leave with no `traceparent`. Wrapping `DefaultTransport` would have broken programs that assert its type, and missed other transports.
 - In Java an inheritable thread-local notes the visit that made a thread. Handing on the context itself would put other requests' jobs in the trace, if the thread is a worker.
 
-**What is left.** Some Go calls without the request's context, and a Java thread whose first span starts after the request.
+**What is left.** Some Go calls without the request's context. A Java thread whose first span starts after the request now records its call in a late visit.
 
 **Cost.** In Go, a few allocations for each request and call. A library's own client now leaves a gap even if it calls an outside API.
 
-**Tests.** `TestACallWithNoTraceHeadersIsUnanswered` and `aTraceThatBeginsInAThreadThatAnOpenRequestMadeIsAnUnansweredCall`.
+**Tests.** `TestACallWithNoTraceHeadersIsUnanswered` and `aTraceThatBeginsInAThreadThatARequestMadeIsAnUnansweredCall`.
 
 **What the fix broke.** Its tester found a gap in each request that queried Elasticsearch, whose client makes a span and sends no headers.
 A request is now no call while its trace has an open query to a database that speaks HTTP: `TestOnlyAQueryOverHTTPExcusesACallWithNoTraceHeaders`. An untraced call at that same moment is missed.

@@ -31,7 +31,7 @@ An Undertow request that closed another's connection was blamed. The connection'
 **Later fixes.** A tester of the clients found that Jetty stored a 200 or a 401 as an error if it answered before the request's body had come, and so too an upload that its client gave up. Jetty ends such an exchange with a quiet exception, which is now known by its type and message.
 A client that gave up on Armeria was excused already, but its span kept the exception, and an exception with no status counts as a failure. That event now goes too. The rows "Jetty answers before the body", "client gives up an upload in Jetty" and "client gives up in Armeria" show these.
 
-**Still open.** A short body fires nothing in Grizzly and Helidon, nor does a failure after `100 Continue` in Grizzly.
+**Left open then,** and [since fixed](../java-reports-endings.md) but for Quarkus. A short body fires nothing in Grizzly and Helidon, nor does a failure after `100 Continue` in Grizzly.
 A client that leaves Armeria over HTTP/2 or during a large write fires `failed`. So does an HTTP/2 client that gives up on Jetty or Tomcat.
 Quarkus's own OpenTelemetry extension has both kinds of fault, since only the Java agent can add hooks.
 

@@ -1,6 +1,6 @@
 # Some Java servers' stops are misjudged
 
-**Found by** the tester of the clients. Each case was wrong four times in four, in two runs. **Not fixed, and no fix was built.**
+**Found by** the tester of the clients. Each case was wrong four times in four, in two runs. **Fixed** by [reporting facts](../java-reports-endings.md).
 
 | Case | Cause, by reading |
 | --- | --- |

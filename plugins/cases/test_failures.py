@@ -16,11 +16,11 @@ GO, SPRING = {"go", "go_otelhttp"}, {"java"}
 JAVA = SPRING | {"java_sdk"}
 # The Java service with its own SDK also makes its own HTTP spans, so no hook sees its responses.
 HOOKED = COMMANDS.keys() - {"java_sdk"}
-MAKES = "netty", "undertow", "jetty"
+MAKES = "netty", "undertow", "jetty", "grizzly"
 HTTP2, UPGRADE = partial(Curl, "--http2-prior-knowledge"), partial(Curl, "--http2")
 UPLOAD = partial(Curl, "--data parcel --header expect:100-continue")
 # The Java agent does not trace Netty's HTTP/2, so a handler's spans there are in other traces.
-LACKS_SPANS = {"evicted"}
+LACKS_SPANS = {"unrecorded"}
 
 
 class Way(NamedTuple):
@@ -51,6 +51,8 @@ WAYS = {
     "Undertow closes unanswered": Way(Fetch, "undertow:drop", FAILED, SPRING),
     "Netty breaks off": Way(Fetch, "netty:break", FAILED, SPRING),
     "Netty 500 after 100": Way(UPLOAD, "netty:fail", FAILED, SPRING),
+    "Grizzly 500 after 100": Way(UPLOAD, "grizzly:fail", FAILED, SPRING),
+    "Grizzly 200 in chunks": Way(Fetch, "grizzly:ok", SERVED, SPRING),
     "Netty HTTP2 200": Way(HTTP2, "netty:ok", SERVED, SPRING, LACKS_SPANS),
     "Netty HTTP2 500": Way(HTTP2, "netty:fail", FAILED, SPRING, LACKS_SPANS),
     "Netty HTTP2 reset": Way(HTTP2, "netty:break", FAILED, SPRING, LACKS_SPANS),

@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 
 import pytest
-from clients import Fetch, Listen, Outcome, Rpc
+from clients import Outcome, Rpc
 from conftest import NO_WAIT, each
 from fleet import Fleet, Request, get, wait_for
 from outside import FolderHider, Outside
@@ -224,7 +224,7 @@ def test_a_request_that_outlasts_the_sdk_is_not_complete(own, tmp_path):
     service = own(Service(fleet, 0, "java_sdk", COMMANDS["java_sdk"]))
     other = own(Service(fleet, 1, "rust", COMMANDS["rust"]))
     gaps = fleet.first(get(f"{other}/call/{service}/shutdown/call/{other}/fail")).stored["gaps"]
-    assert [(gap["reason"], gap["host"]) for gap in gaps] == [("evicted", "host-0")]
+    assert [(gap["reason"], gap["host"]) for gap in gaps] == [("unrecorded", "host-0")]
 
 
 @pytest.mark.xdist_group("java")
@@ -238,27 +238,3 @@ def test_a_request_that_spring_finishes_as_the_jvm_exits_is_complete(own, tmp_pa
     trace = fleet.first(request.finish())
     assert (trace.is_complete, trace.counts) == (True, {"rust": 3, "java": 2}), trace
     assert service.process.wait() == 128 + signal.SIGTERM
-
-
-def test_requests_that_java_servers_cut_off_as_they_stop_have_failed(own, tmp_path):
-    fleet = own(Fleet(tmp_path, 1, NO_WAIT))
-    service = own(Service(fleet, 0, "java", COMMANDS["java"], SERVER_SHUTDOWN="immediate"))
-    plans = {
-        "jetty": "jetty:endless",
-        "undertow": "undertow:endless",
-        "armeria": "armeria:stream",
-        "tomcat": "unguarded",
-    }
-    cut = {make: Listen(service, plan) for make, plan in plans.items()}
-    wait_for(lambda: all(stream.outcome() == Outcome.STREAMING for stream in cut.values()))
-    cut |= {"tomcat, unanswered": Listen(service, "outlast"), "gRPC": Rpc(service, "Run/stop")}
-    wait_for(lambda: service.printed("hanging"))
-    assert cut["gRPC"].outcome() == Outcome.FAILED
-    for make in ("jetty", "undertow", "armeria"):
-        Fetch(service, f"{make}:stop").outcome()
-        # Armeria ends its span a second later, and an exit before that would rightly be a crash.
-        fleet.latest(cut[make], lambda trace: "failed" in dict(trace.triggers))
-    service.process.terminate()
-    service.process.wait()
-    for request in cut.values():
-        fleet.latest(request, lambda trace: "failed" in dict(trace.triggers))

@@ -238,17 +238,3 @@ def is_error(fleet, request):
     fleet.flag(request)
     trace = fleet.latest(request, lambda trace: trace.is_complete and trace.spans)
     return any(span.get("status", {}).get("code") == 2 for span in trace.spans)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Armeria's log shows no cancellation")
-@pytest.mark.xdist_group("java")
-def test_known_issue_an_http2_stream_that_its_client_leaves_has_not_failed_in_armeria(fleet, running):
-    client = Curl("--http2-prior-knowledge --max-filesize 1", running("java"), "armeria:stream")
-    client.outcome()
-    assert not is_error(fleet, client)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook counts the bytes")
-@pytest.mark.xdist_group("java")
-def test_known_issue_a_short_body_in_grizzly_has_failed(fleet, running):
-    assert is_error(fleet, Listen(running("java"), "grizzly:short"))

@@ -4,6 +4,7 @@ import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpResponseWriter;
 import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.opentelemetry.context.Context;
 import io.undertow.Undertow;
@@ -14,13 +15,18 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.glassfish.grizzly.http.server.HttpHandler;
@@ -34,6 +40,7 @@ import reactor.netty.http.HttpProtocol;
 import reactor.netty.http.server.HttpServer;
 import reactor.netty.http.server.HttpServerRequest;
 import reactor.netty.http.server.HttpServerResponse;
+import reactor.netty.resources.LoopResources;
 
 /** Each path starts a server of another make, and answers with its address. */
 @RestController
@@ -43,10 +50,13 @@ public class OtherServers {
     private static final long ENDLESS = 1L << 40;
     private static final CompletableFuture<Closeable> SUBSCRIBER = new CompletableFuture<>();
 
+    private static final LoopResources NETTYS_LOOPS = LoopResources.create("cases");
+
     @GetMapping("/netty")
     String startNetty() {
         return HOST + ":"
                 + HttpServer.create()
+                        .runOn(NETTYS_LOOPS)
                         .host(HOST)
                         .protocol(HttpProtocol.HTTP11, HttpProtocol.H2C)
                         .handle(OtherServers::serveInNetty)
@@ -65,6 +75,9 @@ public class OtherServers {
                 response.header("content-length", "" + ENDLESS)
                         .sendByteArray(Flux.generate(body -> body.next(new byte[10_000])));
             case "hang" -> Mono.<Void>never().doOnSubscribe(begun -> System.out.println("hanging"));
+            case "owe" ->
+                response.header("content-length", "2").sendString(Flux.just(".").concatWith(Flux.never()));
+            case "stop" -> NETTYS_LOOPS.disposeLater(Duration.ZERO, Duration.ZERO);
             case "copy" -> response.header(TRAIL, "copied").send();
             default -> response.send();
         };
@@ -89,6 +102,14 @@ public class OtherServers {
                 SUBSCRIBER.complete(exchange.getConnection());
                 new Semaphore(0).acquireUninterruptibly();
             }
+            case "/owe" ->
+                writeOneByteAndWait(exchange.setResponseContentLength(2).getOutputStream());
+            case "/outlast" -> {
+                System.out.println("hanging");
+                while (exchange.getConnection().isOpen()) {
+                    LockSupport.parkNanos(10_000_000);
+                }
+            }
             case "/evict" -> SUBSCRIBER.join().close();
             case "/stop" -> exchange.getConnection().getWorker().shutdown();
             case "/drop" -> exchange.getConnection().close();
@@ -99,6 +120,9 @@ public class OtherServers {
     @GetMapping("/jetty")
     String startJetty() throws Exception {
         Server server = new Server(new InetSocketAddress(HOST, 0));
+        ServerConnector connector = (ServerConnector) server.getConnectors()[0];
+        connector.setIdleTimeout(0);
+        connector.addConnectionFactory(new HTTP2CServerConnectionFactory(new HttpConfiguration()));
         server.setHandler(new Handler.Abstract() {
             @Override
             public boolean handle(Request request, Response response, Callback callback) throws IOException {
@@ -111,6 +135,24 @@ public class OtherServers {
                     case "/endless" -> {
                         response.getHeaders().put("content-length", ENDLESS);
                         writeUntilLeft(body);
+                    }
+                    case "/owe" -> {
+                        response.getHeaders().put("content-length", 2);
+                        writeOneByteAndWait(body);
+                    }
+                    case "/work-on" -> {
+                        response.getHeaders().put("content-length", 1);
+                        writeOneByte(body);
+                        outlast();
+                    }
+                    case "/events" -> {
+                        response.getHeaders().put("content-type", "text/event-stream");
+                        writeUntilLeft(body);
+                    }
+                    case "/hang" -> {
+                        request.addFailureListener(callback::failed);
+                        System.out.println("hanging");
+                        return true;
                     }
                     case "/stop" -> new Thread(() -> LifeCycle.stop(server)).start();
                     case "/upload" -> Content.Source.asString(request);
@@ -140,9 +182,33 @@ public class OtherServers {
                     org.glassfish.grizzly.http.server.Request request,
                     org.glassfish.grizzly.http.server.Response response)
                     throws IOException {
-                response.setHeader(TRAIL, "copied");
-                response.setContentLength(request.getRequestURI().equals("/short") ? 2 : 1);
-                writeOneByte(response.getOutputStream());
+                OutputStream body = response.getOutputStream();
+                switch (request.getRequestURI()) {
+                    case "/short" -> {
+                        response.setContentLength(2);
+                        writeOneByte(body);
+                    }
+                    case "/owe" -> {
+                        response.setContentLength(2);
+                        writeOneByteAndWait(body);
+                    }
+                    case "/endless" -> {
+                        response.setContentLengthLong(ENDLESS);
+                        writeUntilLeft(body);
+                    }
+                    case "/fail" -> {
+                        request.getInputStream().readAllBytes();
+                        response.setStatus(500);
+                    }
+                    case "/outlast" -> outlast();
+                    case "/stop" -> new Thread(server::shutdownNow).start();
+                    case "/ok" -> writeOneByte(body);
+                    default -> {
+                        response.setHeader(TRAIL, "copied");
+                        response.setContentLength(1);
+                        writeOneByte(body);
+                    }
+                }
             }
         });
         return Context.root()
@@ -173,18 +239,30 @@ public class OtherServers {
             System.out.println("hanging");
             return response;
         }
-        response.write(ResponseHeaders.builder(200)
-                .add(TRAIL, "copied")
-                .contentLength(path.equals("/copy") ? 1 : 2)
-                .build());
+        ResponseHeadersBuilder headers = ResponseHeaders.builder(200).add(TRAIL, "copied");
+        response.write(
+                (path.equals("/stream") ? headers : headers.contentLength(path.equals("/copy") ? 1 : 2)).build());
         response.write(HttpData.ofUtf8("."));
-        if (!path.equals("/stream")) {
+        if (!path.equals("/stream") && !path.equals("/owe")) {
             response.close();
         }
         return response;
     }
 
-    private static void writeOneByte(OutputStream body) throws IOException {
+    /** A stopping server interrupts its threads once it has closed their connections. */
+    static void outlast() {
+        System.out.println("hanging");
+        while (!Thread.interrupted()) {
+            LockSupport.park();
+        }
+    }
+
+    static void writeOneByteAndWait(OutputStream body) throws IOException {
+        writeOneByte(body);
+        new Semaphore(0).acquireUninterruptibly();
+    }
+
+    static void writeOneByte(OutputStream body) throws IOException {
         body.write('.');
         body.flush();
     }

@@ -23,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The gRPC server and client of a service. Each list of interceptors has the innermost first. */
 record Rpc(List<ServerInterceptor> serving, List<ServerStreamTracer.Factory> tracers, List<ClientInterceptor> calling) {
@@ -47,6 +48,9 @@ record Rpc(List<ServerInterceptor> serving, List<ServerStreamTracer.Factory> tra
     /** Starts the server, and prints both of the service's addresses. */
     void listen(Plans plans, int httpPort) throws IOException {
         NettyServerBuilder builder = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0));
+        if (System.getenv("SHORT_LIVES") != null) {
+            builder.maxConnectionAge(2, TimeUnit.SECONDS).maxConnectionAgeGrace(1, TimeUnit.SECONDS);
+        }
         CompletableFuture<Server> server = new CompletableFuture<>();
         ServerCallHandler<StringValue, StringValue> handler = ServerCalls.asyncUnaryCall((plan, response) -> {
             if (plan.getValue().equals("stop")) {

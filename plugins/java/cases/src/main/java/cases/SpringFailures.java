@@ -5,7 +5,6 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.glassfish.jersey.server.ResourceConfig;
 import org.glassfish.jersey.servlet.ServletContainer;
@@ -52,14 +51,36 @@ public class SpringFailures {
         Thread.currentThread().join();
     }
 
-    /** Tomcat interrupts its threads once it has closed their connections. */
     @GetMapping("/outlast")
     String outlast() {
-        System.out.println("hanging");
-        while (!Thread.interrupted()) {
-            LockSupport.park();
-        }
+        OtherServers.outlast();
         return "too late";
+    }
+
+    @GetMapping("/work-on")
+    void workOn(HttpServletResponse response) throws IOException {
+        response.setContentLength(1);
+        OtherServers.writeOneByte(response.getOutputStream());
+        OtherServers.outlast();
+    }
+
+    @GetMapping("/owe")
+    void owe(HttpServletResponse response) throws IOException {
+        response.setContentLength(2);
+        OtherServers.writeOneByteAndWait(response.getOutputStream());
+    }
+
+    @GetMapping("/open-events")
+    SseEmitter openEvents() throws IOException {
+        SseEmitter events = new SseEmitter(-1L);
+        events.send("tick");
+        return events;
+    }
+
+    @GetMapping("/poll")
+    DeferredResult<String> poll() {
+        System.out.println("hanging");
+        return new DeferredResult<>(-1L);
     }
 
     @GetMapping("/timeout")

@@ -41,6 +41,7 @@ public class SpringService {
                 SpringService.class,
                 "--server.address=127.0.0.1",
                 "--server.port=0",
+                "--server.http2.enabled=true",
                 "--server.tomcat.max-keep-alive-requests=-1");
         Plans plans = spring.getBean(SpringService.class).plans;
         plans.rpc.listen(plans, spring.getEnvironment().getRequiredProperty("local.server.port", Integer.class));

@@ -22,7 +22,7 @@ public final class BacktrailGrpc {
 
     /** Fails the calls that the server itself ends, such as those to a method that it lacks. */
     public static ServerStreamTracer.Factory serverTracer(OpenTelemetry telemetry) {
-        return new CallEnds(telemetry, Outcomes::fail);
+        return new CallEnds(telemetry, Outcomes::fail, Outcomes::ended);
     }
 
     /** Reads responses' trails, and removes them. */

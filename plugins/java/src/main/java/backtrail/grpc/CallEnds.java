@@ -1,5 +1,6 @@
 package backtrail.grpc;
 
+import backtrail.internal.Ending;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
@@ -21,18 +22,21 @@ final class CallEnds extends ServerStreamTracer.Factory {
 
     final OpenTelemetry telemetry;
     final BiConsumer<Context, String> fail;
+    final BiConsumer<Context, String> ended;
 
-    CallEnds(OpenTelemetry telemetry, BiConsumer<Context, String> fail) {
+    CallEnds(OpenTelemetry telemetry, BiConsumer<Context, String> fail, BiConsumer<Context, String> ended) {
+        this.ended = ended;
         this.telemetry = telemetry;
         this.fail = fail;
     }
 
-    /** Call it from an interceptor inside OpenTelemetry's. */
-    static void noteRequest() {
+    /** Call it from an interceptor inside OpenTelemetry's. It returns null if the server lacks this tracer. */
+    static Call noteRequest() {
         Call call = CURRENT.get();
         if (call != null) {
             call.request = Context.current();
         }
+        return call;
     }
 
     @Override
@@ -42,6 +46,8 @@ final class CallEnds extends ServerStreamTracer.Factory {
 
     final class Call extends ServerStreamTracer {
         volatile Context request;
+        /** Whether the application has given a status. */
+        volatile boolean isClosed;
 
         private final Metadata headers;
         private volatile boolean hasMethod;
@@ -67,6 +73,11 @@ final class CallEnds extends ServerStreamTracer.Factory {
             boolean isStopped = status.getCode() == Status.Code.UNAVAILABLE && message.contains("shutdownNow");
             if (request != null && (status.getCode() == Status.Code.INTERNAL || isStopped)) {
                 fail.accept(request, message);
+            } else if (request != null && !isClosed) {
+                // A reset and a deadline come from the client. A connection may be lost, or closed for its age.
+                boolean isClients =
+                        status.getCode() == Status.Code.CANCELLED || status.getCode() == Status.Code.DEADLINE_EXCEEDED;
+                ended.accept(request, isClients ? Ending.CLIENT : Ending.UNKNOWN);
             } else if (!hasMethod && status.getCode() == Status.Code.UNIMPLEMENTED) {
                 // A client may ask for any number of methods, so none gives the span its name.
                 telemetry

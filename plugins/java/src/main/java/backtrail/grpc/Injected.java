@@ -12,7 +12,8 @@ public final class Injected {
     public static final ServerInterceptor SERVER = new ReplyWriter(Hooks.RESPOND);
 
     /** Sees the calls that the server itself fails. */
-    public static final ServerStreamTracer.Factory ENDS = new CallEnds(GlobalOpenTelemetry.get(), Hooks.FAIL);
+    public static final ServerStreamTracer.Factory ENDS =
+            new CallEnds(GlobalOpenTelemetry.get(), Hooks.FAIL, Hooks.ENDED);
 
     /** Reads responses' trails. */
     public static final ClientInterceptor CLIENT = new ReplyReader(Hooks.REPLIED);

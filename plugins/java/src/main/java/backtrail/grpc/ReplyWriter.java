@@ -26,13 +26,13 @@ final class ReplyWriter implements ServerInterceptor {
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-        CallEnds.noteRequest();
         return next.startCall(new Call<>(call, respond), headers);
     }
 
     static final class Call<Q, A> extends SimpleForwardingServerCall<Q, A> {
         private final Context request = Context.current();
         private final BiFunction<Context, Boolean, String> respond;
+        private final CallEnds.Call end = CallEnds.noteRequest();
         private boolean hasReplied;
 
         Call(ServerCall<Q, A> call, BiFunction<Context, Boolean, String> respond) {
@@ -49,6 +49,9 @@ final class ReplyWriter implements ServerInterceptor {
 
         @Override
         public void close(Status status, Metadata trailers) {
+            if (end != null) {
+                end.isClosed = true;
+            }
             super.close(status, withTrail(trailers, true));
         }
 

@@ -7,7 +7,9 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +23,9 @@ import java.util.regex.Pattern;
  */
 record AgentClient(String endpoint, String headers) {
     static final String EXPORT = "POST /v1/traces";
+
+    /** By this the agent notices a process that falls silent. */
+    private static final String PROCESS = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
 
     private static final int TIMEOUT_MS = 2000;
     private static final Pattern FIELD = Pattern.compile("\"(\\w+)\"\\s*:\\s*\"([^\"\\\\\\x00]*)\"");
@@ -51,7 +56,8 @@ record AgentClient(String endpoint, String headers) {
     /** Call it only once {@link #address} has shown the endpoint to be sound. */
     byte[] head(String target, int length) {
         return (target + " HTTP/1.0\r\nHost: " + url().getAuthority()
-                        + "\r\nContent-Type: application/x-protobuf\r\nContent-Length: " + length + "\r\n" + headers
+                        + "\r\nContent-Type: application/x-protobuf\r\nContent-Length: " + length
+                        + "\r\nbacktrail-process: " + PROCESS + "\r\n" + headers
                         + "\r\n")
                 .getBytes(UTF_8);
     }

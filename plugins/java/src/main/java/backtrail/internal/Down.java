@@ -72,6 +72,11 @@ record Down(String text, String crumbs, String signature) {
         return !right.isEmpty() && MessageDigest.isEqual(right.getBytes(UTF_8), signature.getBytes(UTF_8));
     }
 
+    /** What follows the crumbs if it could be a signature, or nothing. */
+    String wholeSignature() {
+        return signature.length() == SIGNATURE_LEN ? signature : "";
+    }
+
     /** Whether the trail is signed for some other trace. */
     boolean isForeign(String right) {
         return !right.isEmpty() && signature.length() == SIGNATURE_LEN && !hasSignature(right);

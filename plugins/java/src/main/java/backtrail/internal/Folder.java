@@ -28,8 +28,10 @@ final class Folder {
         }
     }
 
-    /** Makes the socket by which the agent sees that this process lives. It need not accept. */
+    /** Makes the folder, and the socket by which the agent sees that this process lives. It need not accept. */
     static ServerSocketChannel listen(Path path) throws IOException {
+        Files.createDirectories(
+                path.getParent(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         try {
             withAddress(path, listener::bind);

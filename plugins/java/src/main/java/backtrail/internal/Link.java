@@ -123,8 +123,9 @@ final class Link {
             askAgainNs = System.nanoTime();
             warnOf(error);
             if (!state.delivers()) {
-                // An agent that has left its folder here will read that when it is back.
-                state = new State(Down.UNKNOWN_CRUMB, keyInFolder(), outletIn(folder));
+                // An agent that has left its key here will read this folder when it is back. A first agent may too.
+                String key = keyInFolder();
+                state = new State(Down.UNKNOWN_CRUMB, key, outletIn(folder, !key.isEmpty()));
             } else if (error instanceof AgentClient.Unauthorized
                     && !keyInFolder().isEmpty()) {
                 // A revocation replaces both the token and the key.
@@ -146,10 +147,13 @@ final class Link {
         Outlet outlet = Stream.of(folder, rings)
                 .filter(path -> !id.isEmpty() && Folder.identify(path).equals(id))
                 .findFirst()
-                .map(this::outletIn)
+                .map(path -> outletIn(path, true))
                 .orElse(outbox);
         if (outlet == outbox) {
             outbox.takeBack();
+        }
+        if (!state.delivers() && spools.containsKey(folder) && spools.get(folder) != outlet) {
+            spools.remove(folder).discard();
         }
         state = new State(crumb, checkedKey(introduction.getOrDefault("trail_key", "")), outlet);
         String reason = outlet == outbox ? "this process cannot write to " + rings : unfit.get();
@@ -159,16 +163,16 @@ final class Link {
         }
     }
 
-    private Outlet outletIn(Path rings) {
+    private Outlet outletIn(Path rings, boolean isAgents) {
         try {
             if (!spools.containsKey(rings)) {
                 spools.put(rings, new Spool(rings));
             }
             spools.get(rings).maintain();
             if (!state.delivers()) {
-                outbox.handOver(spools.get(rings));
+                outbox.handOver(spools.get(rings), isAgents);
             }
-            return spools.get(rings);
+            return isAgents ? spools.get(rings) : outbox;
         } catch (IOException error) {
             // The folder is not this user's to write in, or is full. The next introduction tries again.
             return outbox;

@@ -14,8 +14,8 @@ record Origin(String text) {
 
     private static final int ID_END = 17;
 
-    static Origin fresh(String traceId, Down inbound, boolean isSigned) {
-        return new Origin(VERSION + MarkedIds.ofVisit(traceId) + (isSigned ? "s" : "u") + inbound.text());
+    static Origin fresh(String traceId, String inbound, boolean isSigned) {
+        return new Origin(VERSION + MarkedIds.ofVisit(traceId) + (isSigned ? "s" : "u") + inbound);
     }
 
     /** Returns null for a context that has no origin. */
@@ -32,7 +32,7 @@ record Origin(String text) {
         return text.charAt(ID_END) == 's';
     }
 
-    /** The request's trail, or nothing. */
+    /** The request's trail, or nothing. It has its signature only if the agent is to check that. */
     String inbound() {
         return text.substring(ID_END + 1);
     }

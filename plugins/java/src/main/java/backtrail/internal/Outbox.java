@@ -28,8 +28,10 @@ final class Outbox implements Outlet {
     private int bytes;
     private int droppedFailures;
     private boolean hasDropped;
-    /** Takes every line, unless it is null. */
+    /** Gets every line, unless it is null. */
     private Outlet heir;
+    /** Whether the lines are kept here too, since no agent may ever read the heir. */
+    private boolean keepsCopies;
 
     /** The failure is null unless the span is a failed request's. */
     private record Unsent(Source source, String traceId, byte[] span, SpanData failure) {}
@@ -76,7 +78,9 @@ final class Outbox implements Outlet {
         synchronized (this) {
             if (heir != null) {
                 heir.write(line);
-                return;
+                if (!keepsCopies) {
+                    return;
+                }
             }
             if (bytes + line.buffer().length > MAX_UNSENT + (isFailure ? FAILURES_ROOM : 0)) {
                 hasDropped = true;
@@ -96,15 +100,25 @@ final class Outbox implements Outlet {
     /**
      * Gives a spool the visits that began before it, since posting them would mark the host as having an exporter. Call
      * it only if nothing has been posted. An outbox that has dropped a line needs that mark, and is posted.
+     *
+     * @param isAgents whether the spool is known to be in the agent's folder
      */
-    synchronized void handOver(Outlet spool) {
-        if (!hasDropped) {
-            heir = spool;
+    synchronized void handOver(Outlet spool, boolean isAgents) {
+        if (heir != spool) {
+            heir = hasDropped ? null : spool;
+            if (heir == null) {
+                return;
+            }
             open.forEach(heir::beginVisit);
             spans.forEach(line -> heir.write(
                     new Line(line.source, line.traceId, new Proto(Line.PREFIX_LEN, 256).raw(line.span), line.failure)));
+        }
+        keepsCopies = !isAgents;
+        if (isAgents) {
             spans.clear();
             bytes = 0;
+            droppedFailures = 0;
+            hasDropped = false;
         }
     }
 

@@ -13,25 +13,26 @@ import io.opentelemetry.sdk.trace.data.StatusData;
 import java.net.ConnectException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The failures that a client sees and the stock span does not show. The hooks report them here. */
+/** Puts on a request's span what the hooks have seen of its response's end. The agent judges it. */
 public final class Outcomes {
     private static final AttributeKey<String> ERROR_TYPE = AttributeKey.stringKey("error.type");
     private static final AttributeKey<Long> STATUS = AttributeKey.longKey("http.response.status_code");
     private static final Broken SHORT = new Broken("ShortResponse", "the response ended before its Content-Length");
-    private static final Broken STOPPED =
-            new Broken("BrokenResponse", "the server closed the connection as it stopped");
+    private static final AttributeKey<String> ENDED_BY = AttributeKey.stringKey("backtrail.ended_by");
     /** What Spring, Tomcat, Jetty and Undertow throw at a write to a client that has left. */
     private static final Pattern CLIENT_HAS_LEFT = Pattern.compile(
-            "^[\\w.]*\\.((AsyncRequestNotUsable|ClientAbort|CloseNow|Eof|ClosedChannel)Exception|IOException: (Broken pipe|Connection reset by peer))");
+            "^[\\w.]*\\.((AsyncRequestNotUsable|ClientAbort|CloseNow|Eof|ClosedChannel)Exception|IOException: (Broken pipe|Connection reset by peer|Client reset the stream))");
 
     /** The same and more, by type alone, for a connection that is known to be closed. */
     private static final Pattern CLOSED_CONNECTION = Pattern.compile(
-            ".*(\\.IO|NativeIo|\\.Socket|Closed(Channel|Session|Stream)|Eof|EOF|ClientAbort|ServerConnection|SslClosedEngine|QuietException.Runtime)Exception");
+            ".*(\\.IO|NativeIo|\\.Socket|Closed(Channel|Session|Stream)|Eof|EOF|ClientAbort|Close(Now|Connection)|ServerConnection|SslClosedEngine|QuietException.Runtime)Exception");
 
     /** Those of them that only a server's own connection throws. */
     private static final Set<String> ABORTS = Set.of(
@@ -52,14 +53,27 @@ public final class Outcomes {
     }
 
     /**
-     * The supplier is asked as the request's span ends. If a closed connection is no fault of the server's, it gives
-     * the status that was sent, or 0 for none, and that alone judges the request. Otherwise it gives a negative number.
+     * The supplier is asked as the request's span ends, and may report its ending then. It gives the status that was
+     * sent, or 0 for none.
      */
-    public static void excuse(Context context, IntSupplier status) {
+    static void askAtEnd(Context context, IntSupplier status) {
+        Optional.ofNullable(Processor.requestIn(context)).ifPresent(request -> request.sentStatus = status);
+    }
+
+    /** Notes an {@link Ending}. The first report stands. */
+    public static void ended(Context context, String ending) {
         Place request = Processor.requestIn(context);
-        if (request != null) {
-            request.excusedStatus = status;
+        if (request != null && request.ending == null) {
+            request.ending = ending;
+            if (ending.equals(Ending.SERVER)) {
+                fail(context, "the server broke the response off");
+            }
         }
+    }
+
+    /** The supplier tells any thread how many bytes of its {@code Content-Length} the response has yet to send. */
+    static void owes(Context context, LongSupplier bytes) {
+        Optional.ofNullable(Processor.requestIn(context)).ifPresent(request -> request.owed = bytes);
     }
 
     /** Fails the context's request. */
@@ -113,6 +127,17 @@ public final class Outcomes {
         }
     }
 
+    /** Returns whether the error of an asynchronous request is only its client's leaving, and notes that. */
+    static boolean noteIfLeft(Context context, Throwable thrown) {
+        Place request = Processor.requestIn(context);
+        boolean hasLeft = hasClientLeft(thrown);
+        if (hasLeft && request != null) {
+            ended(context, Ending.CLIENT);
+            request.sentStatus = hasBegun(request) ? null : () -> 0;
+        }
+        return hasLeft;
+    }
+
     static boolean hasBegun(Place request) {
         return request != null && request.response != null && request.response.hasBegun();
     }
@@ -128,43 +153,64 @@ public final class Outcomes {
 
     record Judged(Visit.Role role, SpanData span) {}
 
-    /** The ended span, with the outcome that its client saw. */
+    /** The ended span, with the facts of its response's end. */
     static Judged judge(Place ended, SpanData stock) {
-        if (ended.response != null && ended.response.isCutByStop() && !ended.response.isEventStream()) {
-            fail(ended, STOPPED);
+        int status = statusOf(ended, stock);
+        String ending = ended.failure == null ? endingOf(ended, stock) : null;
+        if (ending == null) {
+            return new Judged(ended.role, withFailure(ended, stock));
         }
-        int excused = ended.failure == null ? excusedStatus(ended, stock) : -1;
-        SpanData span = excused < 0 ? withFailure(ended, stock) : withStatus(stock, excused);
-        if (excused != 0 && !isCancelledRpc(ended, span.getAttributes())) {
+        SpanData span = withStatus(stock, status);
+        if (ending.equals(Ending.WHOLE)) {
             return new Judged(ended.role, span);
         }
-        // An inner request fires only if the agent takes it for a queue's delivery.
-        return ended.role == Visit.Role.ENTRY
-                ? new Judged(Visit.Role.CANCELLED, span)
-                : new Judged(
-                        ended.role,
-                        new Changed(
-                                span,
-                                span.getAttributes().toBuilder().put("backtrail.cancelled", true),
-                                span.getStatus()));
+        boolean isAnswered = status < 0 ? hasBegun(ended) : status > 0;
+        boolean isCancelled = ending.equals(Ending.UNKNOWN) || !isAnswered;
+        AttributesBuilder attributes = span.getAttributes().toBuilder().put(ENDED_BY, ending);
+        if (isCancelled && ended.role != Visit.Role.ENTRY) {
+            // An inner request fires only if the agent takes it for a queue's delivery.
+            attributes.put("backtrail.cancelled", true);
+        }
+        return new Judged(
+                isCancelled && ended.role == Visit.Role.ENTRY ? Visit.Role.CANCELLED : ended.role,
+                new Changed(span, attributes, span.getStatus()));
     }
 
-    private static int excusedStatus(Place ended, SpanData span) {
-        if (ended.excusedStatus != null) {
-            return ended.excusedStatus.getAsInt();
+    /** The status that was sent, 0 for none, or a negative number if nothing shows it. */
+    private static int statusOf(Place ended, SpanData span) {
+        if (ended.sentStatus != null) {
+            return ended.sentStatus.getAsInt();
+        }
+        Long status = span.getAttributes().get(STATUS);
+        return ended.response == null
+                ? -1
+                : isCutUpload(span) ? 0 : ended.response.statusAtCut().orElse(status == null ? -1 : status.intValue());
+    }
+
+    /** Returns null if nothing was seen to befall the response's connection. */
+    private static String endingOf(Place ended, SpanData span) {
+        String seen = Optional.ofNullable(ended.response).map(Response::ending).orElse(ended.ending);
+        if (seen != null || !ended.takesRequest()) {
+            return seen;
+        }
+        if (isCancelledRpc(span.getAttributes()) && !hasBegun(ended)) {
+            return Ending.UNKNOWN;
         }
         if (ended.response == null) {
-            return -1;
-        }
-        if (JETTYS_CUT_UPLOAD.matcher(thrown(span, "type")).matches()) {
-            return 0;
+            return null;
         }
         // Jetty's client has the same exception as its server.
-        boolean hasLeft = ended.response.hasClientLeft()
+        if (isCutUpload(span)
                 || ABORTS.contains(thrown(span, "type"))
-                        && !thrown(span, "stacktrace").contains(".jetty.client.");
-        Long status = span.getAttributes().get(STATUS);
-        return (hasLeft || hasUnreadBody(ended, span)) && status != null ? status.intValue() : -1;
+                        && !thrown(span, "stacktrace").contains(".jetty.client.")) {
+            return Ending.CLIENT;
+        }
+        return hasUnreadBody(ended, span) ? Ending.WHOLE : null;
+    }
+
+    private static boolean isCutUpload(SpanData span) {
+        return !span.getEvents().isEmpty()
+                && JETTYS_CUT_UPLOAD.matcher(thrown(span, "type")).matches();
     }
 
     /** Jetty ends a whole response with an exception if the rest of its request has not come. */
@@ -183,25 +229,28 @@ public final class Outcomes {
         return parts.size() == 1 ? parts.get(0) : "";
     }
 
-    private static boolean isCancelledRpc(Place ended, Attributes attributes) {
-        return ended.takesRequest()
-                && (Objects.equals(attributes.get(AttributeKey.longKey("rpc.grpc.status_code")), 1L)
-                        || "CANCELLED".equals(attributes.get(AttributeKey.stringKey("rpc.response.status_code"))))
-                && !hasBegun(ended);
+    private static boolean isCancelledRpc(Attributes attributes) {
+        return Objects.equals(attributes.get(AttributeKey.longKey("rpc.grpc.status_code")), 1L)
+                || "CANCELLED".equals(attributes.get(AttributeKey.stringKey("rpc.response.status_code")));
     }
 
     /** Adds any failure that the span does not show. The SDK lets nothing replace the status OK. */
     private static SpanData withFailure(Place ended, SpanData span) {
-        if (span.getStatus().getStatusCode() == StatusCode.ERROR) {
-            return span;
-        }
+        boolean isShown = span.getStatus().getStatusCode() == StatusCode.ERROR;
         Broken failure =
                 ended.failure == null && ended.response != null && ended.response.isShort() ? SHORT : ended.failure;
-        return failure == null
-                ? span
+        if (failure == null) {
+            return span;
+        }
+        AttributesBuilder attributes = span.getAttributes().toBuilder();
+        if (ended.takesRequest()) {
+            attributes.put(ENDED_BY, Ending.SERVER);
+        }
+        return isShown
+                ? new Changed(span, attributes, span.getStatus())
                 : new Changed(
                         span,
-                        span.getAttributes().toBuilder().put(ERROR_TYPE, failure.type()),
+                        attributes.put(ERROR_TYPE, failure.type()),
                         StatusData.create(StatusCode.ERROR, failure.message()));
     }
 
@@ -216,7 +265,7 @@ public final class Outcomes {
                     .toList();
             return new Changed(span, attributes.remove(STATUS).remove(ERROR_TYPE), StatusData.unset(), others);
         }
-        if (status != 0) {
+        if (status > 0) {
             attributes.put(STATUS, status);
         }
         String type = Objects.toString(span.getAttributes().get(ERROR_TYPE), "");

@@ -4,7 +4,9 @@ import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.sdk.trace.ReadableSpan;
 import java.lang.ref.WeakReference;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /** An open span's part in its visit. */
 final class Place {
@@ -21,8 +23,14 @@ final class Place {
     volatile Response response;
     /** A failure that a hook has seen, or null. */
     volatile Outcomes.Broken failure;
-    /** See {@link Outcomes#excuse}. It may be null. */
-    volatile IntSupplier excusedStatus;
+    /** The {@link Ending} that a hook has reported, or null. */
+    volatile String ending;
+    /** See {@link Outcomes#askAtEnd}. It may be null. */
+    volatile IntSupplier sentStatus;
+    /** See {@link Outcomes#owes}. It may be null. */
+    volatile LongSupplier owed;
+    /** How many ends its record awaits: the span's own, and its response's if a hook holds it for that. */
+    final AtomicInteger awaitedEnds = new AtomicInteger(1);
     /** Whether the span is an HTTP client's, or lies in one. */
     volatile boolean isInHttpCall;
 
@@ -44,6 +52,9 @@ final class Place {
     String name;
     int looks;
     boolean isStream;
+    long lastOwed;
+    long lastWriteNs;
+    boolean isStalled;
 
     Place(ReadableSpan span, Visit visit, Visit.Role role, Source source, Id request) {
         this.context = span.getSpanContext();

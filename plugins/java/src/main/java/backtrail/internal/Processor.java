@@ -168,6 +168,17 @@ public final class Processor implements SpanProcessor {
                 : current.requestOf(Span.fromContext(context).getSpanContext());
     }
 
+    /** Keeps the context's request open, though its span ends, until the result has run. Run that once. */
+    static Runnable hold(Context context) {
+        Place request = requestIn(context);
+        if (request == null) {
+            return () -> {};
+        }
+        Processor processor = current;
+        request.awaitedEnds.incrementAndGet();
+        return () -> processor.onEnd(request.span);
+    }
+
     /** Gives the trace of the context's request a gap, since its handler's spans go elsewhere. */
     static void lacksSpans(Context context) {
         Optional.ofNullable(requestIn(context)).ifPresent(request -> request.visit.countMissingRecord());
@@ -238,9 +249,17 @@ public final class Processor implements SpanProcessor {
                 origin,
                 source,
                 link.state().outlet());
-        visit.begin(isEntry || Deliveries.isOne(span), startNs, parent.getSpanId(), origin.inbound(), span.getName());
+        // A delivery is an entry whatever the agent would make of its signature.
+        boolean isDelivery = Deliveries.isOne(span);
+        String inbound = isDelivery ? Down.parse(origin.inbound()).text() : origin.inbound();
+        visit.begin(isEntry || isDelivery, startNs, parent.getSpanId(), inbound, span.getName());
         return new Place(
                 span, visit, isEntry ? Visit.Role.ENTRY : Visit.Role.TOP, source, takesRequest ? Id.of(context) : null);
+    }
+
+    /** Records a call that nothing will answer, from a span that may have ended. */
+    void recordLostWork(Visit visit, SpanContext span) {
+        (visit.enter() ? visit : lateVisit(span, own, clock.now(), "")).call(span.getSpanId(), false, "");
     }
 
     /** Begins a visit for work under a span that has ended. Its parent is the visit that the work came from. */
@@ -274,7 +293,10 @@ public final class Processor implements SpanProcessor {
             int number = awaited == 0 ? recordCall(span) : awaited;
             Link.State state = link.state();
             String trail = Down.parse(origin.inbound()).next(span.getSpanId(), number, state.crumb());
-            return Headers.writeState(trail + Down.sign(state.key(), span.getTraceId()), span.getTraceState());
+            String signature = state.key().isEmpty()
+                    ? Down.parse(origin.inbound()).signature()
+                    : Down.sign(state.key(), span.getTraceId());
+            return Headers.writeState(trail + signature, span.getTraceState());
         } catch (Throwable problem) {
             link.countLoss(problem);
             return "";
@@ -302,7 +324,7 @@ public final class Processor implements SpanProcessor {
         try {
             Id id = Id.of(span.getSpanContext());
             Place ended = places.get(id);
-            if (ended == null) {
+            if (ended == null || ended.awaitedEnds.decrementAndGet() > 0) {
                 return;
             }
             Outcomes.Judged judged;

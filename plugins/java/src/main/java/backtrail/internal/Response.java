@@ -12,19 +12,24 @@ public interface Response {
         return false;
     }
 
-    /** Whether its server has stopped, and has closed its connection. Ask only as the request ends. */
-    default boolean isCutByStop() {
-        return false;
+    /** Its {@link Ending}, or null if nothing has befallen its connection. Ask only as the request ends. */
+    default String ending() {
+        return null;
+    }
+
+    /** The status as its connection failed, or 0 for none, if the server may have changed it since. */
+    default OptionalInt statusAtCut() {
+        return OptionalInt.empty();
+    }
+
+    /** How many bytes of its {@code Content-Length} it has yet to send. Any thread may ask. */
+    default long owed() {
+        return 0;
     }
 
     /** The status that was sent, if the server still has it. */
     default OptionalInt status() {
         return OptionalInt.empty();
-    }
-
-    /** Whether the server knows that its client has left. */
-    default boolean hasClientLeft() {
-        return false;
     }
 
     /** Whether its client expects it to end at any moment, and then asks again. */

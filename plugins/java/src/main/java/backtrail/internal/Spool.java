@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -106,9 +105,6 @@ final class Spool implements Outlet {
         listVisits();
         file.finishLine();
         if (!socket.toFile().exists()) {
-            Files.createDirectories(
-                    socket.getParent(),
-                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             listeners.add(Folder.listen(socket));
         }
         if (!file.isSound()) {
@@ -117,6 +113,13 @@ final class Spool implements Outlet {
             listed.forEach(this::writeSlot);
             old.close();
         }
+    }
+
+    /** Removes a spool that no agent reads. */
+    synchronized void discard() throws IOException {
+        Files.deleteIfExists(Path.of(stem + ".spool"));
+        Files.deleteIfExists(socket);
+        file.close();
     }
 
     private void listVisits() {

@@ -1,6 +1,7 @@
 package backtrail.internal;
 
 import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.sdk.trace.ReadableSpan;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,13 +22,13 @@ final class StartedThreads {
             Processor processor = Processor.current();
             Place open =
                     processor == null ? null : processor.placeOf(Span.current().getSpanContext());
-            return open == null ? null : new Maker(open.visit, open.context.getSpanId());
+            return open == null ? null : new Maker(open.visit, open.context);
         }
     };
 
     private StartedThreads() {}
 
-    private record Maker(Visit visit, String spanId) {}
+    private record Maker(Visit visit, SpanContext span) {}
 
     /** Watches the threads that this one makes, and theirs. */
     static void watch() {
@@ -44,13 +45,11 @@ final class StartedThreads {
             return;
         }
         MAKER.set(null);
-        if (maker.visit.enter()) {
-            maker.visit.call(maker.spanId, false, "");
-            if (!HAS_WARNED.getAndSet(true)) {
-                Logger.getLogger("backtrail")
-                        .warning(
-                                "a thread that a request made has begun a trace of its own; give it its task through Context.current().wrap");
-            }
+        Processor.current().recordLostWork(maker.visit, maker.span);
+        if (!HAS_WARNED.getAndSet(true)) {
+            Logger.getLogger("backtrail")
+                    .warning(
+                            "a thread that a request made has begun a trace of its own; give it its task through Context.current().wrap");
         }
     }
 }

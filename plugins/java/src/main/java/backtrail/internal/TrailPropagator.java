@@ -15,9 +15,11 @@ import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
 
 /** W3C Trace Context with trails. Each {@link #inject} is a call, unless it is known to be none. */
 public final class TrailPropagator implements TextMapPropagator {
@@ -35,10 +37,13 @@ public final class TrailPropagator implements TextMapPropagator {
             Map.entry("fail", (BiConsumer<Context, String>) Outcomes::fail),
             Map.entry("timedOut", (Consumer<Context>) Outcomes::timedOut),
             Map.entry("caught", (BiConsumer<Context, Throwable>) Outcomes::caught),
-            Map.entry("hasClientLeft", (Predicate<Throwable>) Outcomes::hasClientLeft),
+            Map.entry("noteIfLeft", (BiPredicate<Context, Throwable>) Outcomes::noteIfLeft),
             Map.entry("movesOn", (Consumer<Object>) PollLoops::movesOn),
             Map.entry("loopSignals", (Consumer<Object>) PollLoops::signal),
-            Map.entry("excuse", (BiConsumer<Context, IntSupplier>) Outcomes::excuse),
+            Map.entry("askAtEnd", (BiConsumer<Context, IntSupplier>) Outcomes::askAtEnd),
+            Map.entry("ended", (BiConsumer<Context, String>) Outcomes::ended),
+            Map.entry("owes", (BiConsumer<Context, LongSupplier>) Outcomes::owes),
+            Map.entry("hold", (Function<Context, Runnable>) Processor::hold),
             Map.entry("isOver", (Consumer<Context>) Outcomes::isOver),
             Map.entry("dropped", (Consumer<Context>) Outcomes::dropped),
             Map.entry("lacksSpans", (Consumer<Context>) Processor::lacksSpans));

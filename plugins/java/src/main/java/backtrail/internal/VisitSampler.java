@@ -45,12 +45,14 @@ record VisitSampler(Sampler own, Processor processor) implements Sampler {
             String right = inbound == Down.NONE
                     ? ""
                     : Down.sign(processor.link().state().key(), parent.getTraceId());
-            return Origin.fresh(traceId, inbound.isForeign(right) ? Down.NONE : inbound, inbound.hasSignature(right));
+            String unchecked = right.isEmpty() && kind == SpanKind.SERVER ? inbound.wholeSignature() : "";
+            return Origin.fresh(
+                    traceId, inbound.isForeign(right) ? "" : inbound.text() + unchecked, inbound.hasSignature(right));
         }
         Origin inherited = Origin.of(parent);
         // A request that finds some other span current, such as the one that started its server, is new all the same.
         boolean isNew = inherited == null || kind == SpanKind.SERVER && processor.requestOf(parent) == null;
-        return isNew ? Origin.fresh(traceId, Down.NONE, false) : inherited;
+        return isNew ? Origin.fresh(traceId, "", false) : inherited;
     }
 
     @Override

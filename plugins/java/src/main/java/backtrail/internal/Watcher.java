@@ -16,6 +16,8 @@ final class Watcher {
     /** An inner request is marked too, since it may be a queue's delivery. Few last this long. */
     private static final int INNER_LOOKS = 5 * YOUNG_LOOKS;
 
+    private static final long STALL_NS = TimeUnit.SECONDS.toNanos(30);
+
     /** The agent takes a request that has an {@code http send} span with a status for a stream, and not for hung. */
     private static final Attributes STREAMING =
             Attributes.builder().put("http.response.status_code", 200).build();
@@ -69,8 +71,13 @@ final class Watcher {
         // A request that is dropped has hung, so its own span never counts as forgotten.
         if (open.role != Visit.Role.ENTRY && !open.takesRequest()) {
             recordIfForgotten(open);
+        } else if (open.isStream) {
+            if (open.looks % YOUNG_LOOKS == 0
+                    && !open.isStalled
+                    && (open.role == Visit.Role.ENTRY || Deliveries.isOne(open.span))) {
+                markIfStalled(open);
+            }
         } else if (open.takesRequest()
-                && !open.isStream
                 && (open.role == Visit.Role.ENTRY || open.looks > INNER_LOOKS || Deliveries.isOne(open.span))) {
             open.isStream = Outcomes.hasBegun(open);
             if (open.isStream) {
@@ -86,6 +93,24 @@ final class Watcher {
                                 .put("backtrail.names_request", true)
                                 .build());
             }
+        }
+    }
+
+    /** A response that owes bytes and sends none is no stream, and has hung. */
+    private void markIfStalled(Place open) {
+        long owed = open.owed == null ? open.response.owed() : open.owed.getAsLong();
+        if (owed <= 0 || owed != open.lastOwed) {
+            open.lastOwed = owed;
+            open.lastWriteNs = System.nanoTime();
+        } else if (System.nanoTime() - open.lastWriteNs >= STALL_NS) {
+            open.isStalled = true;
+            // Redaction finds a value in a name by the span's own attributes.
+            addChild(
+                    open,
+                    open.span.getName(),
+                    open.span.getAttributes().toBuilder()
+                            .put("backtrail.stalled", true)
+                            .build());
         }
     }
 

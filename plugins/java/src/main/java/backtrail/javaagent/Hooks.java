@@ -6,9 +6,11 @@ import io.opentelemetry.context.Context;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
 
 /**
  * The plug-in's functions, as the Java agent injects them into the application's class loader. Not for applications.
@@ -24,15 +26,23 @@ public final class Hooks {
     public static final BiConsumer<Context, String> FAIL = named("fail", (request, message) -> {});
     public static final Consumer<Context> TIMED_OUT = named("timedOut", request -> {});
     public static final BiConsumer<Context, Throwable> CAUGHT = named("caught", (request, thrown) -> {});
-    public static final Predicate<Throwable> HAS_CLIENT_LEFT = named("hasClientLeft", thrown -> false);
+    public static final BiPredicate<Context, Throwable> NOTE_IF_LEFT = named("noteIfLeft", (request, thrown) -> false);
     public static final Consumer<Object> MOVES_ON = named("movesOn", consumer -> {});
     public static final Consumer<Object> LOOP_SIGNALS = named("loopSignals", value -> {});
-    public static final BiConsumer<Context, IntSupplier> EXCUSE = named("excuse", (request, status) -> {});
+    public static final BiConsumer<Context, IntSupplier> ASK_AT_END = named("askAtEnd", (request, status) -> {});
+    public static final BiConsumer<Context, String> ENDED = named("ended", (request, ending) -> {});
+    public static final BiConsumer<Context, LongSupplier> OWES = named("owes", (request, bytes) -> {});
+    public static final Function<Context, Runnable> HOLD = named("hold", request -> () -> {});
     public static final Consumer<Context> LACKS_SPANS = named("lacksSpans", request -> {});
     public static final Consumer<Context> DROPPED = named("dropped", request -> {});
     public static final Consumer<Context> IS_OVER = named("isOver", request -> {});
 
     private Hooks() {}
+
+    /** For an advice, which can have no lambda. */
+    public static void noteOwed(long bytes) {
+        OWES.accept(Context.current(), () -> bytes);
+    }
 
     private static Map<?, ?> ask() {
         Object[] asking = {TrailPropagator.ASKS_FOR_HOOKS, Map.of()};

@@ -1,5 +1,6 @@
 package backtrail.javaagent;
 
+import backtrail.internal.Ending;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -41,8 +42,8 @@ public final class NettyConnection {
     /** Only the channel's thread uses it. */
     private final Deque<Exchange> unanswered = new ArrayDeque<>(2);
 
-    private volatile boolean hasClientLeft;
-    private volatile boolean hasServerClosed;
+    /** The side that was first seen to end the connection, or null. */
+    private volatile String closer;
 
     private NettyConnection(Channel channel) {
         this.channel = channel;
@@ -60,7 +61,7 @@ public final class NettyConnection {
                 || unanswered.getLast().request != Context.current() && unanswered.size() < MAX_PIPELINED) {
             Exchange exchange = new Exchange(request.method().name());
             unanswered.add(exchange);
-            Hooks.EXCUSE.accept(exchange.request, exchange::excusedStatus);
+            Hooks.ASK_AT_END.accept(exchange.request, exchange::reportEnd);
         }
     }
 
@@ -70,7 +71,7 @@ public final class NettyConnection {
         if (of(from) != null
                 && (event instanceof IOException && from.handler() == from
                         || FAREWELLS.contains(event.getClass().getSimpleName()))) {
-            of(from).hasClientLeft = true;
+            of(from).noteCloser(Ending.CLIENT);
         }
     }
 
@@ -82,8 +83,22 @@ public final class NettyConnection {
     }
 
     public static void onClose(ChannelHandlerContext from) {
-        if (of(from) != null && !of(from).isLeft()) {
-            of(from).hasServerClosed = true;
+        if (of(from) != null) {
+            of(from).noteCloser(Ending.SERVER);
+        }
+    }
+
+    /** The socket has given the end of its input, or has refused a write. */
+    public static void onPeerGone(Channel channel) {
+        if (channel.hasAttr(KEY)) {
+            on(channel).noteCloser(Ending.CLIENT);
+        }
+    }
+
+    /** What happens to a channel that is closed already shows nothing. */
+    private void noteCloser(String side) {
+        if (closer == null && channel.isOpen()) {
+            closer = side;
         }
     }
 
@@ -103,8 +118,17 @@ public final class NettyConnection {
         return handler.channel().hasAttr(KEY) ? handler.channel().attr(KEY).get() : null;
     }
 
-    boolean isLeft() {
-        return !hasServerClosed && (hasClientLeft || !channel.isActive());
+    /** The {@link Ending} of a response that is not whole by now, or null while the connection is sound. */
+    String ending() {
+        if (closer != null || channel.isActive()) {
+            return closer;
+        }
+        // An HTTP/2 stream ends with its connection.
+        return channel.parent() != null
+                        && channel.parent().hasAttr(KEY)
+                        && Ending.CLIENT.equals(on(channel.parent()).closer)
+                ? Ending.CLIENT
+                : Ending.UNKNOWN;
     }
 
     private final class Exchange {
@@ -113,9 +137,11 @@ public final class NettyConnection {
         private final String method;
         private int status;
         /** Negative if no length is owed, or the body cannot be counted. */
-        private long declared = -1;
+        private volatile long declared = -1;
 
-        private long written;
+        private volatile long written;
+
+        private volatile boolean isWhole;
 
         Exchange(String method) {
             this.method = method;
@@ -137,9 +163,13 @@ public final class NettyConnection {
                 written += file.count();
             } else if (!(message instanceof HttpResponse)) {
                 declared = -1;
-                hasServerClosed |= FAREWELLS.contains(message.getClass().getSimpleName()) && !isLeft();
+                if (FAREWELLS.contains(message.getClass().getSimpleName())) {
+                    noteCloser(Ending.SERVER);
+                }
             }
-            if (message instanceof LastHttpContent && status >= 200) {
+            boolean isLast = message instanceof LastHttpContent && status >= 200;
+            isWhole |= ending() == null && (written == declared || isLast);
+            if (isLast) {
                 finish();
             }
         }
@@ -149,6 +179,7 @@ public final class NettyConnection {
             if (Bodies.isOwed(method, status)
                     && Bodies.SENDFILE_HEADERS.stream().noneMatch(response.headers()::contains)) {
                 declared = HttpUtil.getContentLength(response, -1L);
+                Hooks.OWES.accept(request, () -> declared - written);
             }
         }
 
@@ -158,6 +189,8 @@ public final class NettyConnection {
             if (response.headers().contains("upgrade", "h2c", true)) {
                 NettyStreams.adopt(channel, request, method);
             } else {
+                status = 101;
+                isWhole = true;
                 Span.fromContext(request)
                         .setAttribute("http.response.status_code", 101)
                         .end();
@@ -166,13 +199,16 @@ public final class NettyConnection {
 
         private void finish() {
             unanswered.remove();
-            if (written < declared && !isLeft()) {
+            if (written < declared && ending() == null) {
                 Hooks.FAIL.accept(request, Bodies.SHORT);
             }
         }
 
-        int excusedStatus() {
-            return isLeft() || written == declared && hasServerClosed ? status : -1;
+        int reportEnd() {
+            if (ending() != null) {
+                Hooks.ENDED.accept(request, isWhole ? Ending.WHOLE : ending());
+            }
+            return status;
         }
     }
 }

@@ -1,10 +1,12 @@
 package backtrail.javaagent;
 
 import static io.opentelemetry.javaagent.extension.matcher.AgentElementMatchers.hasClassesNamed;
+import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.opentelemetry.javaagent.extension.instrumentation.InstrumentationModule;
 import io.opentelemetry.javaagent.extension.instrumentation.TypeInstrumentation;
@@ -16,6 +18,7 @@ import net.bytebuddy.matcher.ElementMatcher;
 /** Shows {@link NettyConnection} what passes through Netty's pipelines, and leaves their handlers as they are. */
 public final class NettyModule extends InstrumentationModule {
     private static final String CONTEXT = "io.netty.channel.AbstractChannelHandlerContext";
+    private static final String GONE = "NettyModule$EndOfInputAdvice";
     private static final String READER = "io.netty.handler.codec.http2.DefaultHttp2ConnectionDecoder$FrameReadListener";
     private static final String WRITER = "io.netty.handler.codec.http2.DefaultHttp2FrameWriter";
 
@@ -35,6 +38,8 @@ public final class NettyModule extends InstrumentationModule {
         return Stream.of(
                         "Hooks",
                         "Bodies",
+                        "Reflection",
+                        "ArmeriaEnds",
                         "NettyConnection",
                         "NettyConnection$1",
                         "NettyConnection$Exchange",
@@ -56,6 +61,23 @@ public final class NettyModule extends InstrumentationModule {
                         "NettyModule$EventAdvice"),
                 Hook.onClass(CONTEXT, named("write").and(takesArguments(3)), "NettyModule$WriteAdvice"),
                 Hook.onClass(CONTEXT, named("close").and(takesArguments(1)), "NettyModule$CloseAdvice"),
+                Hook.onClass("io.netty.channel.nio.AbstractNioByteChannel$NioByteUnsafe", named("closeOnRead"), GONE),
+                Hook.onClass(
+                        "io.netty.channel.epoll.AbstractEpollChannel$AbstractEpollUnsafe",
+                        named("shutdownInput"),
+                        GONE),
+                Hook.onClass(
+                        "io.netty.channel.uring.AbstractIoUringChannel$AbstractUringUnsafe",
+                        named("shutdownInput"),
+                        GONE),
+                Hook.onClass(
+                        "io.netty.channel.AbstractChannel$AbstractUnsafe",
+                        named("handleWriteError"),
+                        "NettyModule$WriteErrorAdvice"),
+                Hook.onClass(
+                        "com.linecorp.armeria.common.FilteredHttpResponse",
+                        isConstructor(),
+                        "NettyModule$ArmeriaAdvice"),
                 Hook.onClass(READER, named("onHeadersRead").and(takesArguments(8)), "NettyFrames$HeadersRead"),
                 Hook.onClass(READER, named("onRstStreamRead"), "NettyFrames$Reset"),
                 Hook.onClass(WRITER, named("writeHeadersInternal"), "NettyFrames$HeadersWritten"),
@@ -94,6 +116,38 @@ public final class NettyModule extends InstrumentationModule {
                 throws NoSuchMethodException {
             NettyConnection.onWrite(from, message);
             return NettyInterim.pass(from, message);
+        }
+    }
+
+    /** The Java agent filters each response, with both the request's span and Armeria's context current. */
+    public static final class ArmeriaAdvice {
+        private ArmeriaAdvice() {}
+
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        public static void onEnter(@Advice.Origin Class<?> type) throws ReflectiveOperationException {
+            ArmeriaEnds.watch(type.getClassLoader());
+        }
+    }
+
+    /** Runs as the socket gives the end of its input. Netty then closes the channel past the pipeline. */
+    public static final class EndOfInputAdvice {
+        private EndOfInputAdvice() {}
+
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        public static void onEnter(@Advice.This Channel.Unsafe socket) {
+            NettyConnection.onPeerGone(socket.voidPromise().channel());
+        }
+    }
+
+    /** Runs as a write fails. A file that cannot be read fails one too, so only the peer's reset counts. */
+    public static final class WriteErrorAdvice {
+        private WriteErrorAdvice() {}
+
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        public static void onEnter(@Advice.This Channel.Unsafe socket, @Advice.Argument(0) Throwable cause) {
+            if (Bodies.isReset(cause)) {
+                NettyConnection.onPeerGone(socket.voidPromise().channel());
+            }
         }
     }
 

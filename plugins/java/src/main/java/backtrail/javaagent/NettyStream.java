@@ -20,12 +20,14 @@ final class NettyStream {
     private final Context request;
     private final String method;
     private int status;
-    private long owed;
+    private volatile long owed;
 
     NettyStream(Context request, String method) {
         this.request = request;
         this.method = method;
         Hooks.LACKS_SPANS.accept(request);
+        Hooks.ASK_AT_END.accept(request, () -> status);
+        Hooks.OWES.accept(request, () -> owed);
     }
 
     static NettyStream start(Headers<CharSequence, CharSequence, ?> headers) {
@@ -77,12 +79,8 @@ final class NettyStream {
         }
     }
 
-    void cut(boolean isByClient) {
-        if (isByClient) {
-            Hooks.EXCUSE.accept(request, () -> status);
-        } else {
-            Hooks.FAIL.accept(request, "the server broke the response off");
-        }
+    void cut(String ending) {
+        Hooks.ENDED.accept(request, ending);
         Span.fromContext(request).end();
     }
 

@@ -1,5 +1,6 @@
 package backtrail.javaagent;
 
+import backtrail.internal.Ending;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.Headers;
@@ -8,6 +9,7 @@ import io.opentelemetry.context.Context;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The open requests of a server's HTTP/2 connection. The Java agent makes no span for them, so their failures would
@@ -27,7 +29,7 @@ public final class NettyStreams {
         isTraced = channel.pipeline().toMap().values().stream()
                 .anyMatch(handler -> TRACED.stream().anyMatch(handler.getClass().getName()::startsWith));
         NettyConnection connection = NettyConnection.on(channel);
-        channel.closeFuture().addListener(closed -> open.values().forEach(stream -> stream.cut(connection.isLeft())));
+        channel.closeFuture().addListener(closed -> open.values().forEach(stream -> stream.cut(connection.ending())));
     }
 
     private static NettyStreams on(Channel channel) {
@@ -75,7 +77,8 @@ public final class NettyStreams {
     public static void onReset(ChannelHandlerContext at, int id, boolean isByClient) {
         NettyStream stream = find(at, id, true);
         if (stream != null) {
-            stream.cut(isByClient || NettyConnection.on(at.channel()).isLeft());
+            String closed = NettyConnection.on(at.channel()).ending();
+            stream.cut(isByClient ? Ending.CLIENT : Objects.requireNonNullElse(closed, Ending.SERVER));
         }
     }
 

@@ -35,7 +35,7 @@ public final class PatientListener implements InvocationHandler {
             return null;
         }
         boolean hasClientLeft = method.getName().equals("onError")
-                && Hooks.HAS_CLIENT_LEFT.test((Throwable)
+                && Hooks.NOTE_IF_LEFT.test(request, (Throwable)
                         method.getParameterTypes()[0].getMethod("getThrowable").invoke(arguments[0]));
         // Tomcat does not always complete a request after its error.
         Method told =

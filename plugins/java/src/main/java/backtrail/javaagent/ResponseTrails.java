@@ -9,6 +9,10 @@ import io.opentelemetry.javaagent.bootstrap.http.HttpServerResponseMutator;
 public final class ResponseTrails implements HttpServerResponseCustomizer {
     @Override
     public <R> void customize(Context request, R response, HttpServerResponseMutator<R> mutator) {
+        // Grizzly's interim response has no context.
+        if (request == null) {
+            return;
+        }
         ServerResponse<R> seen = new ServerResponse<>(response, mutator);
         seen.start(Replies.prepare(request, seen));
     }

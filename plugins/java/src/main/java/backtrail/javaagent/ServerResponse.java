@@ -14,9 +14,6 @@ import java.util.logging.Logger;
 
 /** A server's own response. The plug-in's class loader cannot see its type, so it is asked by reflection. */
 final class ServerResponse<R> implements Response {
-    /** An attribute of Jetty's request. */
-    static final String CLIENT_HAS_LEFT = "backtrail.clientHasLeft";
-
     private static final String JETTY = "org.eclipse.jetty.server.internal.";
     private static final String ARMERIA = "com.linecorp.armeria.common.";
     private static final String GRIZZLY = "org.glassfish.grizzly.http.HttpResponsePacket";
@@ -139,11 +136,29 @@ final class ServerResponse<R> implements Response {
     }
 
     @Override
-    public boolean isCutByStop() {
+    public String ending() {
         try {
-            return new BodyEnd(response).isCutByStop();
+            return new BodyEnd(response).ending();
         } catch (ReflectiveOperationException other) {
-            return false;
+            return null;
+        }
+    }
+
+    @Override
+    public OptionalInt statusAtCut() {
+        try {
+            return new BodyEnd(response).statusAtCut();
+        } catch (ReflectiveOperationException other) {
+            return OptionalInt.empty();
+        }
+    }
+
+    @Override
+    public long owed() {
+        try {
+            return new BodyEnd(response).owed();
+        } catch (ReflectiveOperationException other) {
+            return 0;
         }
     }
 
@@ -156,18 +171,6 @@ final class ServerResponse<R> implements Response {
                     : OptionalInt.of((Integer) call(response, "getStatus"));
         } catch (ReflectiveOperationException other) {
             return OptionalInt.empty();
-        }
-    }
-
-    @Override
-    public boolean hasClientLeft() {
-        try {
-            if (type.startsWith(JETTY)) {
-                return call(call(response, "getRequest"), "getAttribute", CLIENT_HAS_LEFT) != null;
-            }
-            return isUndertow() && new BodyEnd(response).isBrokenInUndertow();
-        } catch (ReflectiveOperationException other) {
-            return false;
         }
     }
 

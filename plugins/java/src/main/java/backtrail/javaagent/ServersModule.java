@@ -3,11 +3,11 @@ package backtrail.javaagent;
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import io.opentelemetry.context.Context;
 import io.opentelemetry.javaagent.extension.instrumentation.InstrumentationModule;
 import io.opentelemetry.javaagent.extension.instrumentation.TypeInstrumentation;
-import java.io.EOFException;
 import java.nio.channels.Channel;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,7 +22,7 @@ public final class ServersModule extends InstrumentationModule {
 
     @Override
     public List<String> getAdditionalHelperClassNames() {
-        return Stream.of("Hooks", "Reflection", "Bodies", "UndertowCloses", "ArmeriaEnds")
+        return Stream.of("Hooks", "Reflection", "Bodies", "UndertowCloses", "JettyWrites", "HelidonBodies")
                 .map(Hook.PACKAGE::concat)
                 .toList();
     }
@@ -36,13 +36,25 @@ public final class ServersModule extends InstrumentationModule {
                         named("aroundWriteTo"),
                         "ServersModule$BodyAdvice"),
                 Hook.onClass(
-                        "com.linecorp.armeria.common.FilteredHttpResponse",
-                        isConstructor(),
-                        "ServersModule$ArmeriaAdvice"),
+                        "org.eclipse.jetty.server.internal.HttpChannelState$ChannelResponse",
+                        named("succeeded"),
+                        "ServersModule$WrittenAdvice"),
+                Hook.onClass(
+                        "sun.net.httpserver.FixedLengthOutputStream",
+                        named("write").or(isConstructor()),
+                        "ServersModule$OwedAdvice"),
                 Hook.onClass(
                         "org.eclipse.jetty.server.internal.HttpChannelState$ChannelResponse",
                         namedOneOf("failed", "lockedFailWrite"),
                         "ServersModule$WriteFailureAdvice"),
+                Hook.onClass(
+                        "io.helidon.webserver.http1.Http1ServerResponse",
+                        named("responseBuffer").and(takesArguments(3)),
+                        "ServersModule$SendAdvice"),
+                Hook.onClass(
+                        "io.helidon.webserver.http1.Http1ServerResponse$BlockingOutputStream",
+                        namedOneOf("write", "commit"),
+                        "ServersModule$StreamAdvice"),
                 Hook.onClass("sun.net.httpserver.ExchangeImpl", named("sendResponseHeaders"), header),
                 Hook.onClass(
                         "org.eclipse.jetty.server.internal.HttpChannelState$ChannelResponse", named("write"), header),
@@ -51,6 +63,10 @@ public final class ServersModule extends InstrumentationModule {
                         named("succeeded"),
                         header),
                 Hook.onClass("sun.net.httpserver.FixedLengthOutputStream", named("close"), "ServersModule$ShortAdvice"),
+                Hook.onClass(
+                        "io.undertow.server.AbstractServerConnection$CloseSetter",
+                        named("handleEvent"),
+                        "ServersModule$ClosedAdvice"),
                 Hook.onClass("io.undertow.server.AbstractServerConnection", named("close"), "ServersModule$DropAdvice"),
                 Hook.onClass(
                         "io.undertow.server.protocol.http2.Http2ServerConnection",
@@ -63,12 +79,53 @@ public final class ServersModule extends InstrumentationModule {
         private WriteFailureAdvice() {}
 
         @Advice.OnMethodEnter(suppress = Throwable.class)
-        public static void onEnter(@Advice.FieldValue("_request") Object request, @Advice.Argument(0) Throwable cause)
+        public static void onEnter(@Advice.This Object response, @Advice.Argument(0) Throwable cause)
                 throws ReflectiveOperationException {
-            if (cause instanceof EOFException) {
-                request.getClass()
-                        .getMethod("setAttribute", String.class, Object.class)
-                        .invoke(request, ServerResponse.CLIENT_HAS_LEFT, true);
+            JettyWrites.onFailure(response, cause);
+        }
+    }
+
+    /** Runs as the socket has taken one of Jetty's writes. */
+    public static final class WrittenAdvice {
+        private WrittenAdvice() {}
+
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        public static void onEnter(
+                @Advice.This Object response, @Advice.FieldValue("_contentBytesWritten") long written)
+                throws ReflectiveOperationException {
+            JettyWrites.onSuccess(response, written);
+        }
+    }
+
+    /** Runs as the JDK's server begins a body that has a length, and at each write to it. */
+    public static final class OwedAdvice {
+        private OwedAdvice() {}
+
+        @Advice.OnMethodExit(suppress = Throwable.class)
+        public static void onExit(@Advice.FieldValue("remaining") long remaining) {
+            Hooks.noteOwed(remaining);
+        }
+    }
+
+    /** Runs as Helidon sends a body that it was given whole. */
+    public static final class SendAdvice {
+        private SendAdvice() {}
+
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        public static void onEnter(@Advice.This Object response, @Advice.Argument(2) int length)
+                throws ReflectiveOperationException {
+            HelidonBodies.onSend(response, length);
+        }
+    }
+
+    /** Runs in the stream of Helidon's response. */
+    public static final class StreamAdvice {
+        private StreamAdvice() {}
+
+        @Advice.OnMethodExit(onThrowable = Throwable.class, suppress = Throwable.class)
+        public static void onExit(@Advice.Thrown Throwable thrown) {
+            if (thrown != null) {
+                HelidonBodies.onFailure(thrown);
             }
         }
     }
@@ -85,25 +142,23 @@ public final class ServersModule extends InstrumentationModule {
         }
     }
 
-    /** The Java agent filters each response, with both the request's span and Armeria's context current. */
-    public static final class ArmeriaAdvice {
-        private ArmeriaAdvice() {}
-
-        @Advice.OnMethodEnter(suppress = Throwable.class)
-        public static void onEnter(@Advice.Origin Class<?> type) throws ReflectiveOperationException {
-            ArmeriaEnds.watch(type.getClassLoader());
-        }
-    }
-
     /** If a handler closes its connection in place of an answer, Undertow's span has the status 200. */
     public static final class DropAdvice {
         private DropAdvice() {}
 
         @Advice.OnMethodEnter(suppress = Throwable.class)
         public static void onEnter(@Advice.This Channel connection) throws ReflectiveOperationException {
-            if (connection.isOpen()) {
-                UndertowCloses.onClose(connection);
-            }
+            UndertowCloses.onClose(connection, connection.isOpen());
+        }
+    }
+
+    /** Runs once Undertow's socket has closed, for whatever reason. Undertow then ends the exchange as usual. */
+    public static final class ClosedAdvice {
+        private ClosedAdvice() {}
+
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        public static void onEnter(@Advice.FieldValue("this$0") Object connection) throws ReflectiveOperationException {
+            UndertowCloses.onClose(connection, false);
         }
     }
 

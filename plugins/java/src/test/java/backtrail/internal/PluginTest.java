@@ -325,7 +325,7 @@ class PluginTest {
     }
 
     @Test
-    void aTraceThatBeginsInAThreadThatAnOpenRequestMadeIsAnUnansweredCall() throws Exception {
+    void aTraceThatBeginsInAThreadThatARequestMadeIsAnUnansweredCall() throws Exception {
         start(Map.of());
         Span request = span(SpanKind.SERVER);
         List<Runnable> tasks = List.of(
@@ -343,28 +343,7 @@ class PluginTest {
             thread.join();
             calls.add(agent.find("call request").size());
         }
-        assertEquals(List.of(0, 0, 1, 1, 1), calls);
-    }
-
-    /** Takes a name from docs/known-issues.md, and fails once what it names holds. */
-    private static void knownIssue(String name, boolean holds) {
-        assertFalse(holds, "the known issue " + name + " is mended");
-    }
-
-    @Test
-    void knownIssueOfAThreadThatOutlivesItsRequest() throws Exception {
-        start(Map.of());
-        Span request = span(SpanKind.SERVER);
-        Thread thread = Context.root()
-                .with(request)
-                .wrap(() -> new Thread(() -> span(SpanKind.INTERNAL).end()))
-                .call();
-        request.end();
-        thread.start();
-        thread.join();
-        knownIssue(
-                "a_java_thread_whose_first_span_follows_its_request_leaves_a_gap",
-                !agent.find("call request").isEmpty());
+        assertEquals(List.of(0, 0, 1, 1, 2), calls);
     }
 
     @Test
