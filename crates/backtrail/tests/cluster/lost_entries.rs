@@ -64,7 +64,7 @@ fn a_paused_agents_healthy_request_is_undecided_and_then_cleared() {
     await_raised_pool(up.named("host-1"));
     let (open, pid) = (request(&entry, &callee, 1), up.named("host-0")["pid"].as_i64().unwrap() as i32);
     let signal = |signal| rustix::process::kill_process(rustix::process::Pid::from_raw(pid).unwrap(), signal).unwrap();
-    let read = || get(&up.api(&format!("traces/{}", TraceId::from(1))), 200).map(|body| json(&body));
+    let read = || get(&up.api(&format!("traces/{}?revision=latest", TraceId::from(1))), 200).map(|body| json(&body));
     signal(Signal::STOP);
     let first = eventually(read);
     drop(open);
