@@ -28,6 +28,7 @@ _SETTINGS = (
     "OTEL_EXPORTER_OTLP_PROTOCOL=http/protobuf",
     "OTEL_METRICS_EXPORTER=none",
     "OTEL_LOGS_EXPORTER=none",
+    "OTEL_PYTHON_EXCLUDED_URLS=/ready$",
     # The other detectors call the clouds' metadata services.
     "OTEL_NODE_RESOURCE_DETECTORS=env",
 )

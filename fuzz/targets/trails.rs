@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use backtrail_model::Epoch;
 use backtrail_model::record::{Body, records};
-use backtrail_model::trail::{Crumbs, KEY_FILE, Trail, TrailKey};
+use backtrail_model::trail::{Crumbs, KEY_FILE, SentSecond, Trail, TrailKey, sent_second};
 use backtrail_ring::{RINGS_FOLDER, Rings};
 use backtrail_sdk::{Inbound, Peer, Recorder, Route};
 
@@ -42,7 +42,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         for (record, _) in records(batch.records).map(Result::unwrap) {
             // Whatever trail the SDK accepts, a coordinator must be able to read.
             if let Body::Begin { trail: trail @ [_, ..], .. } = record.body {
-                assert!(Trail::parse(trail).is_some());
+                assert_eq!(sent_second(trail), SentSecond::of(Trail::parse(trail).unwrap().number));
             }
             count += 1;
         }
