@@ -40,4 +40,5 @@ A body is whole once nghttp2 has sent its last frame (`state.localClose`). So a 
 ## The two that were listed under speed
 
 - A span's context has one more field, `backtrailVisit`, which JSON keeps. It has only the visit's ID, since the crumbs name hosts and JSON may reach a browser.
+  A context that is rebuilt from its IDs alone still names no visit. That takes a table of ended spans, which was not tried.
 - Every span but a stock call now has the getter that sees a bundled `inject`. A tracer's `startSpan` is spared the stack trace. The cost, for a request of six spans in an unoptimised build on a crowded machine: medians of 95, 98 and 94 µs with the getter, against 43, 87 and 76 µs without, in alternate runs. That is too noisy for more than "it costs", and has yet to be measured properly.

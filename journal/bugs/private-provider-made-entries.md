@@ -17,6 +17,6 @@ A visit that began under that same span is passed over, so that jobs under one h
 Afterwards nothing led from the copy to its visit. A pickled context now carries the visit's ID, in an object that an older plug-in takes for no place. Only the same process and its forks use it.
 The work's span is still judged, as it was, so no failure is lost: `test_late_work_under_a_copy_of_a_spans_context_names_its_visit`.
 A table of ended visits was rejected. It could match only by trace, and so would take another host's span for its own and hide a missing caller.
-In Node a spread copies the visit under a symbol. A context that is rebuilt from its IDs has nothing: `late_work_under_a_context_from_json_names_its_visit`.
+In Node a spread copies the visit under a symbol. A context that is rebuilt from its IDs has nothing: `late_work_under_a_context_from_its_ids_names_its_visit`.
 
 **Since then** a context's JSON has its visit's ID: see [Node's boundary](../node-reports-who-ended-a-response.md).

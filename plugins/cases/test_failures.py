@@ -17,6 +17,7 @@ JAVA = SPRING | {"java_sdk"}
 # The Java service with its own SDK also makes its own HTTP spans, so no hook sees its responses.
 HOOKED = COMMANDS.keys() - {"java_sdk"}
 MAKES = "netty", "undertow", "jetty", "grizzly"
+SEE_LEAVING = GO | {"node", "rust"}
 HTTP2, UPGRADE = partial(Curl, "--http2-prior-knowledge"), partial(Curl, "--http2")
 UPLOAD = partial(Curl, "--data parcel --header expect:100-continue")
 # The Java agent does not trace Netty's HTTP/2, so a handler's spans there are in other traces.
@@ -29,6 +30,27 @@ class Way(NamedTuple):
     outcome: Outcome
     languages: Collection[str] = COMMANDS
     gaps: Collection[str] = ()
+    #: The languages whose servers cannot see which side ended the response.
+    undecided: Collection[str] = ()
+    #: Those that see its client give up. To the others the request has hung.
+    cancelled: Collection[str] = ()
+
+    def label(self, language: str) -> str | None:
+        """What its trace must be stored as."""
+        if language in self.undecided:
+            return "undecided"
+        if language in self.cancelled:
+            return "cancelled"
+        return {FAILED: "error", WAITING: "hung"}.get(self.outcome)
+
+
+#: The class and the rule of each label.
+LABELS = {
+    "error": ("error", "failed"),
+    "undecided": ("undecided", "aborted"),
+    "cancelled": ("slow", "cancelled"),
+    "hung": ("slow", "still_open"),
+}
 
 
 WAYS = {
@@ -58,12 +80,12 @@ WAYS = {
     "Netty HTTP2 reset": Way(HTTP2, "netty:break", FAILED, SPRING, LACKS_SPANS),
     "Netty upgrade 200": Way(UPGRADE, "netty:ok", SERVED, SPRING, LACKS_SPANS),
     "Netty upgrade 500": Way(UPGRADE, "netty:fail", FAILED, SPRING, LACKS_SPANS),
-    "queue gives up": Way(GiveUp, "pushed:hang", WAITING, HOOKED),
-    "client gives up in Netty": Way(GiveUp, "netty:hang", WAITING, SPRING),
-    "client gives up in Armeria": Way(GiveUp, "armeria:hang", WAITING, SPRING),
-    "client gives up an upload in Jetty": Way(GiveUpUpload, "jetty:upload", WAITING, SPRING),
+    "queue gives up": Way(GiveUp, "pushed:hang", WAITING, HOOKED, cancelled=SEE_LEAVING),
+    "client gives up in Netty": Way(GiveUp, "netty:hang", WAITING, SPRING, cancelled=SPRING),
+    "client gives up in Armeria": Way(GiveUp, "armeria:hang", WAITING, SPRING, cancelled=SPRING),
+    "client gives up an upload in Jetty": Way(GiveUpUpload, "jetty:upload", WAITING, SPRING, cancelled=SPRING),
     "Jetty answers before the body": Way(Withhold, "jetty:ok", SERVED, SPRING),
-    "client gives up": Way(GiveUp, "hang", WAITING),
+    "client gives up": Way(GiveUp, "hang", WAITING, cancelled=SEE_LEAVING),
     "200": Way(Fetch, "ok", SERVED),
     "404": Way(Fetch, "missing", SERVED),
     "500": Way(Fetch, "fail", FAILED),
@@ -131,18 +153,20 @@ def test_a_request_fires_as_it_ended_for_its_client(try_all, language, way):
 
     if (seen := client.outcome()) != outcome:
         pytest.fail(f"the client saw {seen}")
-    if outcome in (FAILED, WAITING):
-        fleet.first(client)
+    if label := WAYS[way].label(language):
+        category, rule = LABELS[label]
+        # On a busy machine a request may be flagged as open before it ends.
+        trace = fleet.latest(client, lambda trace: dict(trace.triggers).keys() - ({"still_open"} - {rule}))
+        assert trace.stored["class"] == category
+        assert dict(trace.triggers).keys() - {"still_open"} == {rule} - {"still_open"}
+        if outcome == FAILED:
+            fleet.latest(client, is_whole)
+        return
     rules = {rule for trace in fleet.read(client) for rule, _ in trace.triggers}
-    if outcome == WAITING:
-        assert rules and rules <= {"still_open", "cancelled"}
-    elif outcome == FAILED:
-        assert "failed" in rules
-        fleet.latest(client, is_whole)
-    elif outcome == SERVED:
+    if outcome == SERVED:
         # A cold service on a busy machine may truly be slow.
         assert rules <= {"still_open"}
         fleet.flag(client)
-        assert "failed" not in dict(fleet.latest(client, is_whole).triggers)
+        assert dict(fleet.latest(client, is_whole).triggers).keys().isdisjoint({"failed", "aborted"})
     else:
         assert not rules

@@ -3,6 +3,7 @@
 const assert = require("node:assert/strict");
 const { describe, test } = require("node:test");
 const { runAlone, stampOf } = require("./agent.js");
+const { knownIssue } = require("./known-issue.js");
 
 const SDK = `
   require("../src/register.js");
@@ -204,4 +205,11 @@ test("late_work_under_a_context_from_json_names_its_visit", async () => {
     const text = serving("request", (request) => (request.end(), JSON.stringify(request.spanContext())));
     tracer.startSpan("job", {}, trace.setSpanContext(ROOT_CONTEXT, JSON.parse(text))).end();`);
   assert.deepEqual([spansIn(found), count(found, "begin inner")], [["request entry 0", "job entry 0"], 1]);
+});
+
+knownIssue("late_work_under_a_context_from_its_ids_names_its_visit", "nothing leads from them to the visit", async (_, issue) => {
+  const found = await run(`
+    const { traceId, spanId, traceFlags } = serving("request", (request) => (request.end(), request.spanContext()));
+    tracer.startSpan("job", {}, trace.setSpanContext(ROOT_CONTEXT, { traceId, spanId, traceFlags })).end();`);
+  if (count(found, "begin entry") === 2) throw issue;
 });
