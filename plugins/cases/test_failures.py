@@ -17,7 +17,8 @@ JAVA = SPRING | {"java_sdk"}
 # The Java service with its own SDK also makes its own HTTP spans, so no hook sees its responses.
 HOOKED = COMMANDS.keys() - {"java_sdk"}
 MAKES = "netty", "undertow", "jetty", "grizzly"
-SEE_LEAVING = GO | {"node", "rust"}
+# In the other services, a hung handler keeps its span open.
+SEE_LEAVING = {"node", "rust"}
 HTTP2, UPGRADE = partial(Curl, "--http2-prior-knowledge"), partial(Curl, "--http2")
 UPLOAD = partial(Curl, "--data parcel --header expect:100-continue")
 # The Java agent does not trace Netty's HTTP/2, so a handler's spans there are in other traces.
@@ -32,7 +33,7 @@ class Way(NamedTuple):
     gaps: Collection[str] = ()
     #: The languages whose servers cannot see which side ended the response.
     undecided: Collection[str] = ()
-    #: Those that see its client give up. To the others the request has hung.
+    #: Those that end its span as its client gives up. In the others it has hung.
     cancelled: Collection[str] = ()
 
     def label(self, language: str) -> str | None:
