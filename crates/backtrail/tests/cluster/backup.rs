@@ -37,7 +37,8 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
         id
     };
     let before = stored_trace();
-    let refusal = stores(&["backup", "s3://backups/monday"]).unwrap_err();
+    let refusal =
+        output(&mut backtrail(&["stores", "--stores", &addresses, "backup", "s3://backups/monday"])).unwrap_err();
     assert!(format!("{refusal:?}").contains("not a URL"), "{refusal:?}");
     stores(&["backup"]).unwrap();
     let after = stored_trace();
