@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{Acceptor, WebPkiClientVerifier};
+use rustls::server::{Acceptor, NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::version::TLS13;
 use rustls::{
     CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore, ServerConfig,
     SignatureScheme,
@@ -39,18 +40,21 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub(crate) fn new(trust: &Trust, chain: &Chain, key: &PrivateKeyDer) -> Result<Self, rustls::Error> {
-        let server = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+        let server = ServerConfig::builder_with_provider(provider());
         let listener = |trust: Trust, protocol: Option<&[u8]>| {
-            let verifying = server.clone().with_client_cert_verifier(Arc::new(trust));
+            let verifying =
+                server.clone().with_protocol_versions(&[&TLS13])?.with_client_cert_verifier(Arc::new(trust));
             let mut config = verifying.with_single_cert(chain.clone(), key.clone_key())?;
-            config.send_tls13_tickets = 0;
+            // A resumed session would skip the verifier.
+            (config.send_tls13_tickets, config.session_storage) = (0, Arc::new(NoServerSessionStorage {}));
             config.alpn_protocols.extend(protocol.map(Vec::from));
             Ok::<_, rustls::Error>(Arc::new(config))
         };
         // A host's own folder takes its name back by asking for a renewal.
         let lenient = Trust { holders: Holders::default(), ..trust.ignoring_expiry() };
         let (links, renewals) = (listener(trust.clone(), None)?, listener(lenient, Some(RENEWAL))?);
-        let https = Arc::new(server.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?).into();
+        let https = server.with_safe_default_protocol_versions()?.with_no_client_auth();
+        let https = Arc::new(https.with_single_cert(chain.clone(), key.clone_key())?).into();
         Ok(Self { dialer: Arc::new(dialer(trust, chain, key)?).into(), links, renewals, https })
     }
 
@@ -64,9 +68,11 @@ impl Tls {
 }
 
 fn dialer(trust: &Trust, chain: &Chain, key: &PrivateKeyDer) -> Result<ClientConfig, rustls::Error> {
-    let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-    let verifier = ByRole::new(trust.clone(), None)?;
-    builder.dangerous().with_custom_certificate_verifier(verifier).with_client_auth_cert(chain.clone(), key.clone_key())
+    let builder = ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13])?;
+    let verifying = builder.dangerous().with_custom_certificate_verifier(ByRole::new(trust.clone(), None)?);
+    let mut config = verifying.with_client_auth_cert(chain.clone(), key.clone_key())?;
+    config.resumption = Resumption::disabled();
+    Ok(config)
 }
 
 /// It ignores the peer's expiry, since a node learns the time from its new certificate.

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use backtrail_node::certificates::Authority;
 use backtrail_node::{Peer, Role, Security, Stream};
-use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, HandshakeKind, RootCertStore};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 fn node(cluster: &Path, role: Role, name: Option<&str>) -> Security {
@@ -151,4 +151,42 @@ async fn a_hosts_certificate_is_refused_once_it_has_been_replaced() {
     link(&new, Role::Coordinator, &coordinator, &[Role::Agent]).await.unwrap();
     let is_refused = link(&old, Role::Coordinator, &coordinator, &[Role::Agent]).await.is_err();
     assert!(is_refused, "a replaced certificate still opens a link");
+}
+
+/// Opens two links as a coordinator that offers only this version, and would resume the first link's session.
+#[allow(deprecated, reason = "it is the provider that nodes use")]
+async fn handshakes(version: &'static rustls::SupportedProtocolVersion) -> io::Result<Vec<HandshakeKind>> {
+    let cluster = tempfile::tempdir().unwrap();
+    let [store, _] = [Role::Store, Role::Coordinator].map(|role| node(cluster.path(), role, None));
+    let (dir, mut roots) = (cluster.path().join("coordinator"), RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_file(dir.join("ca.pem")).unwrap()).unwrap();
+    let chain = CertificateDer::pem_file_iter(dir.join("cert.pem")).unwrap().map(Result::unwrap).collect();
+    let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        .with_protocol_versions(&[version])
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(dir.join("key.pem")).unwrap());
+    let dialer = tokio_rustls::TlsConnector::from(Arc::new(config.unwrap()));
+    let (listener, mut kinds) = (store.listen("127.0.0.1:0".parse().unwrap(), STORE_PORT).unwrap(), Vec::new());
+    for _ in 0..2 {
+        let dial = async {
+            let socket = tokio::net::TcpStream::connect(listener.address()).await?;
+            let mut stream = dialer.connect("store.backtrail".try_into().unwrap(), socket).await?;
+            let kind = stream.get_ref().1.handshake_kind();
+            // The listener's tickets, if it sends any, come before its answer to this.
+            stream.shutdown().await?;
+            _ = stream.read_to_end(&mut Vec::new()).await;
+            io::Result::Ok(kind)
+        };
+        let (_, kind) = tokio::join!(async { listener.accept().await.handshake().await.map(drop) }, dial);
+        kinds.extend(kind?);
+    }
+    Ok(kinds)
+}
+
+#[tokio::test]
+async fn links_allow_only_tls_1_3_and_resume_no_session() {
+    assert_eq!(handshakes(&rustls::version::TLS13).await.unwrap(), [HandshakeKind::Full; 2]);
+    let refusal = handshakes(&rustls::version::TLS12).await.unwrap_err();
+    assert!(refusal.to_string().contains("ProtocolVersion"), "{refusal}");
 }
