@@ -40,6 +40,6 @@ store:
 # labels, since their pods would then never be placed. After the install, a store's pods are spread as far as their disks allow.
 zones: true
 
-# Whether to declare that the agents' nodes are the whole fleet, so that a deleted node is cleared with no person in the loop.
-# It is off because it would also clear a silent host outside this cluster: see journal/inventory.md.
+# Whether to declare that the agents' nodes are the whole fleet, so that a node whose agent has never started is in doubt.
+# It is off because it would also clear a silent host outside this cluster: see journal/inventory.md. A deleted node leaves either way.
 inventory: false

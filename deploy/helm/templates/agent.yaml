@@ -54,8 +54,8 @@ spec:
             - {name: otlp-grpc, containerPort: 4317}
             - {name: otlp-http, containerPort: 4318}
           readinessProbe: {httpGet: {path: /ready, port: https, scheme: HTTPS}, periodSeconds: 2}
-          # A pod is stopped alike for a rollout and for a shutdown, so this asks whether its node is going away: the
-          # kubelet says so, or an autoscaler's taint does. SIGUSR1 then has the host leave the fleet.
+          # A pod is stopped alike for a rollout and for a shutdown, so this asks whether the kubelet is shutting its node
+          # down. SIGUSR1 then has the host leave the fleet. An autoscaler's node still serves while it is drained.
           lifecycle:
             preStop:
               exec:
@@ -66,7 +66,7 @@ spec:
                     cd /var/run/secrets/kubernetes.io/serviceaccount &&
                     curl -sS --max-time 3 --cacert ca.crt -H "Authorization: Bearer $(cat token)"
                     "https://kubernetes.default.svc/api/v1/nodes/$BACKTRAIL_NAME"
-                    | grep -qE 'node is shutting down|"ToBeDeletedByClusterAutoscaler"|"karpenter.sh/disrupted"'
+                    | grep -q 'node is shutting down'
                     && kill -USR1 1 || true
           # The pool, a quarter of that for its indexes, 144 MiB of OTLP requests, and the program.
           resources:

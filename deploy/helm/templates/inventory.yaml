@@ -1,7 +1,7 @@
-{{- if .Values.inventory }}
 {{- $labels := list }}
 {{- range $key, $value := .Values.agent.nodeSelector }}{{ $labels = append $labels (printf "%s=%s" $key $value) }}{{ end }}
-# Declares every 10 s that the cluster's Linux nodes are the fleet's hosts; see docs/inventory.md.
+# Every 10 s, removes the hosts whose Node has been deleted. With `inventory`, it also declares that the agents' nodes
+# are the fleet's hosts. See docs/inventory.md.
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: inventory}
@@ -9,14 +9,20 @@ spec:
   replicas: 1
   selector: {matchLabels: {app: backtrail-inventory}}
   template:
-    metadata: {labels: {app: backtrail-inventory}}
+    metadata:
+      labels: {app: backtrail-inventory}
+      # Its emptyDir would otherwise keep the Cluster Autoscaler from removing its node.
+      annotations: {cluster-autoscaler.kubernetes.io/safe-to-evict: "true"}
     spec:
       serviceAccountName: inventory
+      nodeSelector: {kubernetes.io/os: linux}
       enableServiceLinks: false
       terminationGracePeriodSeconds: 1
       securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400}
       volumes:
-        - {name: credentials, secret: {secretName: oncall, defaultMode: 0440}}
+        - {name: scratch, emptyDir: {}}
+        - name: credentials
+          secret: {secretName: store, defaultMode: 0440, items: [{key: ca.pem, path: ca.pem}, {key: api.token, path: api.token}]}
       containers:
         - name: inventory
           image: {{ .Values.image | quote }}
@@ -24,22 +30,29 @@ spec:
           command:
             - sh
             - -c
-            - >-
+            - |
+              api() { path=$1; shift; curl -sS --fail --max-time 30 --cacert ca.crt -H "Authorization: Bearer $(cat token)" "$@" "$API/$path"; }
+              nodes() { api nodes -H "Accept: application/json;as=PartialObjectMetadataList;g=meta.k8s.io;v=v1" "$@"; }
+              seen=namespaces/{{ .Release.Namespace }}/configmaps/seen-nodes
               while true; do
-              curl -sS --fail --max-time 30 --cacert ca.crt -H "Authorization: Bearer $(cat token)"
-              -H "Accept: application/json;as=PartialObjectMetadataList;g=meta.k8s.io;v=v1"
-              -G --data-urlencode "labelSelector=$NODES" https://kubernetes.default.svc/api/v1/nodes
-              | backtrail inventory --set - --kubernetes;
-              sleep 10;
+                api $seen -o "$TMPDIR/seen" &&
+                  nodes | backtrail remove-deleted-nodes - --seen "$TMPDIR/seen" >"$TMPDIR/next" &&
+                  api $seen -X PUT -H "Content-Type: application/json" --data-binary "@$TMPDIR/next" -o /dev/null
+                {{- if .Values.inventory }}
+                nodes -G --data-urlencode "labelSelector=$NODES" | backtrail inventory --set - --kubernetes
+                {{- end }}
+                sleep 10
               done
           resources: {requests: {cpu: 10m, memory: 64Mi}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env:
             # The nodes on which the agent's DaemonSet runs.
             - {name: NODES, value: {{ join "," $labels | quote }} }
+            - {name: API, value: "https://kubernetes.default.svc/api/v1"}
+            - {name: TMPDIR, value: /tmp}
             - {name: BACKTRAIL_URL, value: "https://web.{{ .Release.Namespace }}.svc:7431"}
             - {name: BACKTRAIL_CREDENTIALS, value: /etc/backtrail}
-          volumeMounts: [{name: credentials, mountPath: /etc/backtrail, readOnly: true}]
+          volumeMounts: [{name: credentials, mountPath: /etc/backtrail, readOnly: true}, {name: scratch, mountPath: /tmp}]
 ---
 apiVersion: v1
 kind: ServiceAccount
@@ -55,4 +68,19 @@ kind: ClusterRoleBinding
 metadata: {name: backtrail-inventory}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: backtrail-inventory}
 subjects: [{kind: ServiceAccount, name: inventory, namespace: {{ .Release.Namespace | quote }} }]
-{{- end }}
+---
+# The pod keeps the nodes that it has seen here, since its own node may be the next to go.
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: seen-nodes}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: inventory}
+rules: [{apiGroups: [""], resources: [configmaps], resourceNames: [seen-nodes], verbs: [get, update]}]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {name: inventory}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: inventory}
+subjects: [{kind: ServiceAccount, name: inventory, namespace: {{ .Release.Namespace | quote }} }]

@@ -74,7 +74,7 @@ pub async fn run(Args { set, kubernetes, confirm, confirm_roster, client: args }
     Ok(())
 }
 
-fn read_names(file: &Path, is_node_list: bool) -> anyhow::Result<Vec<String>> {
+pub(super) fn read_names(file: &Path, is_node_list: bool) -> anyhow::Result<Vec<String>> {
     let text = if file == "-" { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
     let text = text.with_context(|| format!("cannot read {} as UTF-8 text", file.display()))?;
     let text = text.trim_start_matches('\u{feff}');
