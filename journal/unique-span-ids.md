@@ -1,7 +1,7 @@
 # Span IDs that never collide: not achieved
 
 **The problem.** Sixteen bits of each span ID are the mark, which shows a missing caller behind a hop that strips the trail. With 47 random bits left, one trace of a million spans in 300 has two equal IDs.
-`known_issue_two_spans_of_a_giant_trace_hardly_ever_share_an_id` asks for one in a million. A read gives both spans, since a span's identity is more than its ID, but their children can be drawn under the wrong one.
+A test asked for one in a million. A read gives both spans, since a span's identity is more than its ID, but their children could be drawn under the wrong one. Readers now [tell the two apart](what-on-call-is-shown.md).
 
 **No scheme passes while processes choose their IDs alone.** A mark that one outside parent in 65,536 has leaves at most `m` = 2^48 IDs for a trace, however it is computed. Two processes that each take `k` of them, independently and in
 the same way, share `k²/m` on average or more, and never more than `k`. So they collide with a chance of at least `k/m`. For 2,000 processes with 500 spans each, the 2 million pairs add up to about 3.5 in a million.

@@ -8,7 +8,7 @@ groups:
           or max by (reason) (backtrail_store_ledger_refused_triggers{class!="slow", reason!="not_found"}
           - min_over_time(backtrail_store_ledger_refused_triggers[5m])) > 0
         labels: {severity: page}
-        annotations: {summary: "Traces of failed requests are being refused ({{ $labels.reason }})."}
+        annotations: {summary: "Traces of failed or undecided requests are being refused ({{ $labels.reason }})."}
       - alert: BacktrailSlowRefused
         expr: >-
           sum by (reason) (increase(backtrail_agent_triggers_refused_total{class="slow", reason!="not_found"}[5m])) > 0
@@ -16,7 +16,7 @@ groups:
           - min_over_time(backtrail_store_ledger_refused_triggers[5m])) > 0
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "Traces of slow requests are being refused ({{ $labels.reason }})."}
+        annotations: {summary: "Traces of slow requests, or of a flood of undecided ones, are being refused ({{ $labels.reason }})."}
       - alert: BacktrailNothingStored
         expr: >-
           sum(min_over_time(backtrail_agent_triggers_pending[2m])) > 0

@@ -16,7 +16,7 @@ use crate::{Api, Fleet, FleetHost, Stretch};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const SAMPLES: usize = 720;
-const STATES: [&str; 3] = ["up", "silent", "departed"];
+const STATES: [&str; 4] = ["up", "unknown", "silent", "departed"];
 /// An idle agent reports every 10 s, and its report takes a while to be committed.
 pub const SILENT_AFTER_MS: u64 = 15_000;
 
@@ -197,6 +197,7 @@ pub(crate) fn state(host: &FleetHost) -> &'static str {
     match host.report_age_ms {
         _ if host.entry.departed && !host.entry.may_be_serving => "departed",
         Some(..=SILENT_AFTER_MS) => "up",
+        Some(age_ms) if age_ms.saturating_sub(host.deaf_ms) <= SILENT_AFTER_MS => "unknown",
         _ => "silent",
     }
 }

@@ -110,7 +110,7 @@ impl ShownWait {
 const LOST_HOST: &[GapReason] = &[GapReason::Crashed, GapReason::Unreachable];
 
 fn has_gap(evidence: &Evidence, reasons: &[GapReason]) -> bool {
-    evidence.gaps.iter().any(|gap| reasons.contains(&gap.reason))
+    evidence.gaps.iter().any(|gap| reasons.contains(&gap.broad_reason()))
 }
 
 pub(crate) fn span_id(span: u64) -> Option<String> {
@@ -185,6 +185,8 @@ struct ShownGap<'a> {
 struct ShownTrigger<'a> {
     host: &'a str,
     class: &'static str,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    undecided: bool,
     time: String,
     rule: &'a str,
     service: &'a str,
@@ -211,6 +213,7 @@ impl<'a> Head<'a> {
         let trigger = |note: &'a TriggerNote| ShownTrigger {
             host: &note.host,
             class: if note.category() == Category::Baseline { Category::Baseline.name() } else { note.class.name() },
+            undecided: note.cause.is_undecided,
             time: time_us(note.unix_us),
             rule: &note.cause.rule,
             service: &note.cause.service,

@@ -135,16 +135,20 @@ impl Api {
         let now_unix_us = self.store.now_unix_us();
         let search = request.into_search(now_unix_us.saturating_mul(1000))?;
         let is_filtered = !search.attributes.is_empty() || search.min_duration_ns.is_some();
-        let (class, rule) = match search.is_baseline {
-            true => (Class::Slow, Cause::baseline_rule(&[rule, if is_filtered { FILTERED } else { "" }].concat())),
-            false => (Class::Manual, rule.into()),
+        let (class, cause) = if search.is_baseline {
+            // A comparison must know what its baseline was picked by.
+            let [service, operation] = [&search.service, &search.operation]
+                .map(|name| backtrail_rules::name(name.as_deref().unwrap_or_default().as_bytes()));
+            let rule = Cause::baseline_rule(&[rule, if is_filtered { FILTERED } else { "" }].concat());
+            (Class::Slow, Cause { rule, service, operation, ..Cause::default() })
+        } else {
+            (Class::Manual, Cause { rule: rule.into(), ..Cause::default() })
         };
         let found =
             if search.is_baseline { self.find_healthy(search).await? } else { self.search_pools(search).await? };
         let traces = Vec::from_iter(found.matches.least.iter().map(|it| it.trace));
         let trace_ids = Vec::from_iter(traces.iter().map(ToString::to_string));
         if !traces.is_empty() {
-            let cause = Cause { rule, ..Cause::default() };
             self.store.keep(Keep { traces, class, cause, sequence: rand::random() }).await?;
         }
         let unfinished = found.roster.iter().filter_map(|host| {

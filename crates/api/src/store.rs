@@ -208,6 +208,9 @@ pub struct FleetHost {
     pub unknown: Vec<Stretch>,
     /// The time since that report; `None` if there was none.
     pub report_age_ms: Option<u64>,
+    /// The part of that time in which no report could have been stored, since the store heard no coordinator.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub deaf_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,9 @@ pub use bounds::{Bounds, Hashes, Judgement, all_of, outline_hashes};
 use serde::{Deserialize, Serialize};
 pub use terms::{Seen, Terms};
 
+/// Begins what a count by host shows for a call that reached no host. No host's name has a space.
+pub const NO_ANSWER: &str = "no answer from ";
+
 /// A trace's place in the results, which come greatest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key {

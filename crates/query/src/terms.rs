@@ -12,7 +12,7 @@ use backtrail_pack::{Comparison, Content, Evidence, Outline};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Hashes, all_of};
+use crate::{Hashes, NO_ANSWER, all_of};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
@@ -189,11 +189,12 @@ impl Terms {
     }
 }
 
-/// The terms of which a trace has one if its cause has this value. A text that was cut or mended is in no index.
+/// The terms of which a trace has one if its cause has this value. A text that was cut, mended or made up is in no index.
 fn hashes_of_cause(equality: &Comparison) -> Option<Vec<u64>> {
     let (key, value) = (equality.key(), equality.equal_text()?);
     Some(match key {
         _ if [key, value].iter().any(|text| text.contains(['…', char::REPLACEMENT_CHARACTER])) => return None,
+        "host" if value.starts_with(NO_ANSWER) => return None,
         "host" => vec![Term::Host(value.as_bytes()).hash()],
         "service" => vec![Term::Service(value.as_bytes()).hash()],
         "operation" => vec![Term::Operation(value.as_bytes()).hash()],

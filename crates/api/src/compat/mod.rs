@@ -26,3 +26,9 @@ pub(crate) fn reads() -> Router<Api> {
 pub(crate) fn searches() -> Router<Api> {
     Router::new().nest("/jaeger/api", jaeger::searches()).nest("/jaeger/api/v3", jaeger_v3::searches())
 }
+
+/// The attribute that tells a viewer why a trace was kept, where its spans do not show that.
+fn class_mark(outline: &backtrail_pack::Outline) -> (&'static str, Option<&'static str>) {
+    use backtrail_model::Category::{Cleared, Undecided};
+    ("backtrail.class", matches!(outline.class, Undecided | Cleared).then(|| outline.class.name()))
+}

@@ -1,5 +1,6 @@
 //! What both of Jaeger's APIs ask: which traces match, and which services, operations and calls there are.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use backtrail_model::proto::SpanHead;
 use backtrail_model::service::answers_to;
-use backtrail_model::{Text, TraceId};
+use backtrail_model::{Category, Text, TraceId};
 use backtrail_pack::{Comparison, SpanSet};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 
@@ -19,7 +20,7 @@ use crate::json::time_ns;
 use crate::params::Params;
 use crate::reader::{Opened, Reader, Wanted, ahead};
 use crate::search::conditions::add_attribute;
-use crate::search::{Bounds, MAX_LIMIT, Page, Terms};
+use crate::search::{Bounds, MAX_LIMIT, Page, Results, Terms};
 use crate::spans::{Render, Window};
 use crate::traces::JSON;
 use crate::{Api, Unavailable, send};
@@ -113,8 +114,8 @@ impl Api {
     /// As [`Self::find`], but a loss, which asking again would not mend, is only a caveat.
     async fn find_what_is_left(&self, Query { bounds, terms, limit }: Query) -> Result<Found, Unavailable> {
         let limit = limit.filter(|&limit| limit > 0).unwrap_or(DEFAULT_LIMIT).min(MAX_LIMIT);
-        let results = self.search(&bounds, &terms, Page::default(), limit, |opened| opened.trace).await?;
-        let has_more = results.next.is_some() && results.found.len() == limit;
+        let results = self.search_with_undecided(&bounds, &terms, limit).await?;
+        let has_more = results.found.len() > limit || results.next.is_some() && results.found.len() == limit;
         let out_of_time = results.searched_back_to_unix_ns.map(time_ns).map(|time| {
             format!("the search ran out of time and got back only to {time}: end its range there to go on")
         });
@@ -124,10 +125,43 @@ impl Api {
         let has_failed = results.found.is_empty() && !is_lasting;
         let lossy = results.maybe_lost.len();
         let lost = (lossy > 0).then(|| format!("{lossy} of {shards} shards may have lost traces of this time"));
-        match [out_of_time, out_of_reach, lost].into_iter().flatten().reduce(|one, other| format!("{one}; {other}")) {
+        let expiry = self.expiry_after(*bounds.active_unix_ns.end());
+        let expired = expiry.map(|time| format!("the retention has removed the traces from before {time}"));
+        let traces = results.found.into_iter().take(limit).map(|(_, trace)| trace).collect();
+        match [out_of_time, out_of_reach, lost, expired]
+            .into_iter()
+            .flatten()
+            .reduce(|one, other| format!("{one}; {other}"))
+        {
             Some(caveat) if has_failed => Err(Unavailable(caveat)),
-            caveat => Ok(Found { traces: results.found, caveat, has_more, is_lasting }),
+            caveat => Ok(Found { traces, caveat, has_more, is_lasting }),
         }
+    }
+
+    /// Jaeger has no classes, so its search for `error=true` also finds the undecided traces that meet the other terms.
+    /// It then finds up to twice the limit.
+    async fn search_with_undecided(
+        &self,
+        bounds: &Bounds,
+        terms: &Terms,
+        limit: usize,
+    ) -> Result<Results<(Reverse<u64>, TraceId)>, Unavailable> {
+        let listed = |opened: &Opened| (Reverse(opened.searched_outline().listed_unix_ns()), opened.trace);
+        let mut results = self.search(bounds, terms, Page::default(), limit, listed).await?;
+        let mut others = terms.clone();
+        others.attributes.retain(|tag| (tag.key(), tag.equal_text()) != ("error", Some("true")));
+        let undecided = Bounds { class: Some(Category::Undecided), ..bounds.clone() };
+        // A shard of 0.7.0 does not know the class, and has no such trace. The first search has named any that is away.
+        if others.attributes.len() < terms.attributes.len()
+            && let Ok(more) = self.search(&undecided, &others, Page::default(), limit, listed).await
+        {
+            results.found.extend(more.found);
+            results.found.sort_unstable();
+            results.found.dedup_by_key(|(_, trace)| *trace);
+            results.next = results.next.or(more.next);
+            results.searched_back_to_unix_ns = results.searched_back_to_unix_ns.max(more.searched_back_to_unix_ns);
+        }
+        Ok(results)
     }
 
     /// The latest revision of each trace, leaving out any that is not stored.

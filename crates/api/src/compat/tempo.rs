@@ -45,6 +45,7 @@ fn viewable<R>(opened: &Opened, format: R) -> NeverEmpty<Marked<Strict<R>>> {
     let marks = [
         (VERDICT_KEY, verdict.map(Verdict::name)),
         (DOUBT_KEY, opened.outline.doubt().map(|doubt| doubt.name())),
+        super::class_mark(&opened.outline),
         ("backtrail.warning", opened.loss_warning()),
     ];
     let marks = marks.into_iter().filter_map(|(key, text)| Some((key, text?))).collect();

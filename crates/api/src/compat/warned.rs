@@ -57,8 +57,13 @@ impl<R: Render> Warned<R> {
             write_attribute(span.to_mut(), 9, WARNINGS, (5, Value::Bytes(&list)));
         }
         if is_top {
-            let doubt = self.outline.doubt().map(|doubt| (DOUBT_KEY, doubt.name()));
-            for (key, text) in [(VERDICT_KEY, self.outline.verdict.name())].into_iter().chain(doubt) {
+            let doubt = self.outline.doubt().map(|doubt| doubt.name());
+            let marks = [
+                (VERDICT_KEY, Some(self.outline.verdict.name())),
+                (DOUBT_KEY, doubt),
+                super::class_mark(&self.outline),
+            ];
+            for (key, text) in marks.into_iter().filter_map(|(key, text)| Some((key, text?))) {
                 write_attribute(span.to_mut(), 9, key, (1, Value::Bytes(text.as_bytes())));
             }
         }

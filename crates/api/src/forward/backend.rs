@@ -19,7 +19,8 @@ const SHORTEST_HANG: Duration = Duration::from_secs(1);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(300);
 const MAX_ANSWER_BYTES: usize = 64 << 10;
 /// The statuses that say that something in the request is at fault. Any other may be about the backend, its address or
-/// the token. OTLP lets a client drop such a request too, which would throw the backlog away.
+/// the token. OTLP forbids retrying any status but 429, 502, 503 and 504. We retry all, since a wrong token or path
+/// would otherwise throw the backlog away.
 const BLAMING_THE_DATA: [StatusCode; 3] =
     [StatusCode::BAD_REQUEST, StatusCode::PAYLOAD_TOO_LARGE, StatusCode::UNPROCESSABLE_ENTITY];
 

@@ -20,7 +20,7 @@ pub(crate) fn take_bounds(params: &mut Params) -> Result<Bounds, Failure> {
     checked(Bounds {
         active_unix_ns: start.unwrap_or(0)..=end.map_or(u64::MAX, |end| end.saturating_sub(1)),
         duration_ns: shortest.unwrap_or(0)..=longest.unwrap_or(u64::MAX),
-        class: params.variant("class", "error, slow, manual, sampled, related or baseline")?,
+        class: params.variant("class", "error, undecided, slow, manual, sampled, related, baseline or cleared")?,
         verdict: params.variant("verdict", "complete, unverified or partial")?,
         doubt: params.variant("doubt", "near or remote")?,
         kind: params.hex("kind")?,

@@ -15,7 +15,7 @@ use super::conditions::{take_bounds, take_terms};
 use super::shard::{self, Question};
 use super::tally::{Tallies, Tally};
 use super::timeline::Timeline;
-use super::{READING_TIME, READS_AT_ONCE, Unreachable, limit};
+use super::{Bounds, READING_TIME, READS_AT_ONCE, Terms, Unreachable, limit};
 use crate::error::Failure;
 use crate::json::time_ns;
 use crate::params::Params;
@@ -25,12 +25,13 @@ use crate::{Api, Stored};
 pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
     let (bounds, terms, limit) = (take_bounds(&mut params)?, take_terms(&mut params)?, limit(&mut params)?);
     params.finish()?;
+    api.with_asides((&bounds, &terms), true, count(&api, &bounds, &terms, limit)).await.map(Json)
+}
+
+async fn count(api: &Api, bounds: &Bounds, terms: &Terms, limit: usize) -> Result<Value, Failure> {
     let admission = api.scheduler.admit().await?;
     let shards = api.store.shards();
-    let question = || match terms.cause.is_empty() {
-        true => Question::Tally(bounds.clone(), terms.clone()),
-        false => Question::TallyByCause((bounds.clone(), terms.clone())),
-    };
+    let question = || Question::tally(bounds, terms);
     let ask = |shard| shard::ask::<Tallies>(&*api.store, shard, question(), admission.deadline - READING_TIME);
     let (mut all, mut unreachable) = (Tallies::default(), Unreachable::default());
     let mut maybe_lost = BTreeSet::new();
@@ -46,7 +47,7 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
     let mut unreachable = unreachable.unless_all(shards)?;
 
     // A limit that was not given is that of the stored traces.
-    let (first, last) = bounds.active_unix_ns.into_inner();
+    let (first, last) = bounds.active_unix_ns.clone().into_inner();
     let (stored_first, stored_last) = all.range_unix_ns.unwrap_or(first..=first).into_inner();
     let first = if first == 0 { stored_first } else { first };
     let timeline = Timeline::over(first..=if last == u64::MAX { stored_last } else { last });
@@ -74,14 +75,14 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
             Err(_) => {}
         }
     }
-    Ok(Json(json!({
+    Ok(json!({
         "kinds": kinds, "total": totals.iter().sum::<u64>(),
         "timeline": {"start": time_ns(timeline.start_unix_ns()), "step_ns": timeline.step_ns, "counts": totals},
         "short_by": all.short_by, "unconfirmed": all.unconfirmed, "unread": all.unread,
         "truncated": all.searched_back_to_unix_ns.is_some(),
         "searched_back_to": all.searched_back_to_unix_ns.map(time_ns), "unreachable_shards": unreachable.to_json(),
         "maybe_lost_shards": maybe_lost,
-    })))
+    }))
 }
 
 /// The index has only a kind's hash, so its words come from its newest trace.

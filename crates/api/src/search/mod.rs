@@ -6,6 +6,7 @@
 //! A shard's index has two levels. [`segment`]s hold a row and filters for each trace. The term index, made of [`run`]s,
 //! says which segments are worth scanning.
 
+mod beside;
 mod breakdown;
 pub(crate) mod conditions;
 mod distinct;
@@ -130,16 +131,28 @@ pub(crate) async fn search(api: State<Api>, mut params: Params) -> Result<Json<V
         (conditions::take_bounds(&mut params)?, conditions::take_terms(&mut params)?, limit(&mut params)?);
     let wants_drafts = crate::drafts::is_wanted(&mut params)? && terms.cause.is_empty();
     params.finish()?;
+    let is_first_page = page.below.is_none();
+    let answer = list(&api, (&bounds, &terms), page, limit, wants_drafts);
+    api.with_asides((&bounds, &terms), is_first_page, answer).await.map(Json)
+}
+
+async fn list(
+    api: &Api,
+    (bounds, terms): (&Bounds, &Terms),
+    page: Page,
+    limit: usize,
+    wants_drafts: bool,
+) -> Result<Value, Failure> {
     let (results, unsearched_drafts) = match wants_drafts || page.drafts.is_some() {
-        true => api.search_with_drafts(&bounds, &terms, page, limit, wants_drafts).await?,
-        false => (api.search(&bounds, &terms, page, limit, Summary::of).await?, false),
+        true => api.search_with_drafts(bounds, terms, page, limit, wants_drafts).await?,
+        false => (api.search(bounds, terms, page, limit, Summary::of).await?, false),
     };
     let next = results.next.as_ref().map(Page::token);
-    Ok(Json(json!({
+    Ok(json!({
         "traces": results.found, "next": next, "searched_back_to": results.searched_back_to_unix_ns.map(time_ns),
         "unreachable_shards": results.unreachable.to_json(), "maybe_lost_shards": results.maybe_lost,
         "unsearched_drafts": unsearched_drafts,
-    })))
+    }))
 }
 
 impl Api {

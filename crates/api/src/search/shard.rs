@@ -63,6 +63,15 @@ pub(super) enum Question {
     TallyByCause((Bounds, Terms)),
 }
 
+impl Question {
+    pub fn tally(bounds: &Bounds, terms: &Terms) -> Self {
+        match terms.cause.is_empty() {
+            true => Self::Tally(bounds.clone(), terms.clone()),
+            false => Self::TallyByCause((bounds.clone(), terms.clone())),
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Candidates {
     /// Every candidate whose key is `floor` or greater.

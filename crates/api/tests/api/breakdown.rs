@@ -217,3 +217,56 @@ async fn counts_say_when_their_causes_are_approximate() {
     let kinds = node.ok("/api/v1/kinds").await;
     assert_eq!(pairs(&kinds["kinds"], ["operation", "approximate"]), json!([["lookup", false], ["book", true]]));
 }
+
+/// A healthy request that a search of the hosts picked by this service and operation.
+fn picked_by(service: &str, operation: &str, mut seal: Seal) -> Seal {
+    let (rule, service, operation) = (Cause::baseline_rule("search"), service.into(), operation.into());
+    (seal.triggers[0].class, seal.triggers[0].cause) =
+        (Class::Slow, Cause { rule, service, operation, ..Cause::default() });
+    seal
+}
+
+#[tokio::test]
+async fn a_baseline_that_was_picked_for_another_cause_is_not_usual() {
+    let node = Node::start().await;
+    node.put(&Vec::from_iter((1..=20).map(|trace| request(trace, "a", "GB", "lookup"))));
+    // Only parcels that go abroad pass through customs, or make `rates` convert a currency.
+    for (first, service, operation) in [(100, "customs", ""), (200, "rates", "convert")] {
+        let abroad = |trace| picked_by(service, operation, request(trace, "a", "NO", "lookup"));
+        node.put(&Vec::from_iter((first..first + 40).map(abroad)));
+    }
+    let found = node.ok("/api/v1/breakdown?class=error").await;
+    assert_eq!(json!([found["distinctive"], found["usual_from"]]), json!([[], null]));
+
+    for (first, service, operation) in [(300, "rates", "lookup"), (400, "rates", ""), (500, "gateway", "quote")] {
+        let home = |trace| picked_by(service, operation, request(trace, "a", "GB", "lookup"));
+        node.put(&Vec::from_iter((first..first + 10).map(home)));
+    }
+    let found = node.ok("/api/v1/breakdown?class=error").await;
+    assert_eq!(json!([found["distinctive"], found["usual_examined"]]), json!([[], 30]));
+}
+
+#[tokio::test]
+async fn a_breakdown_counts_healthy_requests_only_if_it_is_asked_for_them() {
+    let node = Node::start().await;
+    node.put(&[request(1, "a", "GB", "lookup"), picked_by("rates", "", request(2, "b", "GB", "lookup"))]);
+    assert_eq!(counts(&node, "by=host&service=rates").await, json!([["a", 1]]));
+    assert_eq!(node.ok("/api/v1/breakdown?service=rates").await["total"], 1);
+    assert_eq!(counts(&node, "by=host&class=baseline").await, json!([["b", 1]]));
+}
+
+#[tokio::test]
+async fn an_instance_that_did_not_answer_is_counted_under_the_address_that_was_dialled() {
+    let node = Node::start().await;
+    let refused = |trace, attributes| {
+        let entry = Span { attributes: vec![text("server.address", "gateway.example")], ..span(1, 0, "quote") };
+        let call = Span { kind: 3, attributes, ..span(2, 1, "GET") };
+        let mut seal = seal(trace, 0, vec![group("edge", "gateway", [call, entry])]);
+        let site = Site { service: "rates".into(), operation: "GET".into(), host: "".into(), span: 2 };
+        seal.headline.cause = Some(RootCause { basis: Basis::Missing, site, error: "refused".into() }.into());
+        seal
+    };
+    node.put(&[refused(1, vec![text("server.address", "10.0.0.7"), text("server.port", "80")]), refused(2, vec![])]);
+    assert_eq!(counts(&node, "by=host").await, json!([["no answer from 10.0.0.7:80", 1], ["no answer from rates", 1]]));
+    assert_eq!(node.ok("/api/v1/kinds?cause=host=no answer from 10.0.0.7:80").await["total"], 1);
+}

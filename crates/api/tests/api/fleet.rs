@@ -96,3 +96,12 @@ async fn an_idle_host_whose_next_report_is_on_its_way_is_up() {
     node.store.state().fleet.hosts = vec![FleetHost { report_age_ms: Some(12_000), ..Default::default() }];
     assert_eq!(node.ok("/api/v1/fleet").await["hosts"][0]["state"], "up");
 }
+
+#[tokio::test]
+async fn a_host_is_not_silent_for_the_time_in_which_the_store_could_not_hear_it() {
+    let node = Node::start().await;
+    for (deaf_ms, state) in [(58_000, "unknown"), (40_000, "silent")] {
+        node.store.state().fleet.hosts = vec![FleetHost { report_age_ms: Some(60_000), deaf_ms, ..Default::default() }];
+        assert_eq!(node.ok("/api/v1/fleet").await["hosts"][0]["state"], state);
+    }
+}

@@ -21,3 +21,4 @@ mod search;
 mod search_limits;
 mod support;
 mod term_index;
+mod undecided;

@@ -24,6 +24,8 @@ type Inquirer = Box<dyn FnMut(Inquiry) -> Vec<Option<Bytes>> + Send>;
 #[derive(Default)]
 pub struct State {
     pub api: Option<Api>,
+    /// What commits are packed in.
+    pub version: backtrail_model::version::Version,
     pub absences: HashMap<TraceId, Absence>,
     /// Each coordinator's drafts, or `None` for one that is silent.
     pub drafts: Vec<Option<Vec<Seal>>>,
@@ -85,7 +87,9 @@ impl Memory {
             let own: Vec<_> = items.iter().copied().filter(|item| trace(item).shard(SHARDS) == shard).collect();
             if !own.is_empty() {
                 let effort = if state.position.is_multiple_of(2) { Effort::Fast } else { Effort::Small };
-                state.apply(shard, Packer::default().pack(&own, effort).into());
+                let mut packer = Packer::default();
+                packer.version = state.version;
+                state.apply(shard, packer.pack(&own, effort).into());
             }
         }
         state.position

@@ -112,3 +112,16 @@ async fn a_count_says_how_many_traces_it_could_not_read() {
     let answer = node.ok("/api/v1/kinds?attribute=id!=x").await;
     assert_eq!(["total", "unconfirmed", "unread"].map(|key| &answer[key]), [0, 0, 9]);
 }
+
+#[tokio::test]
+async fn a_search_that_reaches_past_the_retention_says_so() {
+    let node = Node::start().await;
+    for path in ["traces", "kinds", "breakdown"] {
+        for (range, is_past) in [("start=7d", true), ("end=now", true), ("start=71h", false)] {
+            let found = node.ok(&format!("/api/v1/{path}?{range}")).await;
+            assert_eq!(found["expired_before"].is_string(), is_past, "{path} {range}");
+        }
+    }
+    let (status, answer) = node.get("/jaeger/api/traces?service=rates&start=1000000&end=2000000").await;
+    assert!(status == 503 && answer.to_string().contains("retention"), "{answer}");
+}

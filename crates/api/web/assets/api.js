@@ -15,7 +15,7 @@ import { setNow } from "./now.js";
  */
 /**
  * @typedef {{host: string, class: string, time: string, rule: string, operation: string, error: string,
- *   threshold_ns: number | null, related: string[], related_to: string | null}} Trigger
+ *   undecided?: boolean, threshold_ns: number | null, related: string[], related_to: string | null}} Trigger
  */
 /** @typedef {{service: string, host: string}} Source */
 /** @typedef {{shard: number, error: string}} Unreachable */
@@ -55,7 +55,10 @@ import { setNow } from "./now.js";
  *   spans: Row[], sources: Source[], more_spans?: boolean, as_of: string | null, watched_until: string | null}} Outline
  */
 
-/** @typedef {{unreachable_shards: Unreachable[], maybe_lost_shards: number[]}} Shortfall */
+/**
+ * @typedef {{unreachable_shards: Unreachable[], maybe_lost_shards: number[], expired_before: string | null,
+ *   undecided: {count: number, exact: boolean} | null}} Shortfall
+ */
 /** @typedef {Shortfall & {traces: Summary[], next: string | null, unsearched_drafts: boolean}} Found */
 
 /**

@@ -5,8 +5,7 @@ import { shardWarning } from "./causes.js";
 import { button, fill, h, note, svg, table, warning } from "./dom.js";
 import { address, attributeFilter } from "./filters.js";
 import { clock, count, number, percent } from "./format.js";
-import { refusal, shortfalls } from "./keep.js";
-import { sleep } from "./live.js";
+import { refusal, shortfalls, untilStored } from "./keep.js";
 
 /** @import { Kind, Shortfall } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -27,7 +26,6 @@ const REFRESH_MS = 20_000;
 /** Up to so many traces it is cheap, and each new one refreshes it. */
 const FEW_TRACES = 100;
 const BASELINE_SIZE = 200;
-const LONGEST_COLLECTION_MS = 20_000;
 
 /**
  * Returns a function that gives the panel. The panel is made once and loads by itself, so that it never holds up the
@@ -134,19 +132,8 @@ async function collectBaseline(cause, query, progress) {
     limit: BASELINE_SIZE,
   });
   const wanted = kept.trace_ids.length;
-  const request = {
-    method: "POST",
-    headers: { "content-type": "application/json" },
-    body: JSON.stringify({ trace_ids: kept.trace_ids }),
-  };
-  let stored = 0;
-  for (const start = performance.now(); stored < wanted && performance.now() - start < LONGEST_COLLECTION_MS;) {
-    fill(progress, [note(`Collecting ${count(wanted, "healthy request")}, which takes a few seconds…`)]);
-    await sleep(1000);
-    /** @type {{traces: {state: string}[]}} */
-    const { traces } = await ask("bulk/status", {}, request);
-    stored = traces.filter(({ state }) => state === "stored").length;
-  }
+  fill(progress, [note(`Collecting ${count(wanted, "healthy request")}, which takes a few seconds…`)]);
+  const stored = await untilStored(kept);
   fill(progress, [
     wanted === 0 && warning("The hosts hold no healthy request of this kind."),
     stored < wanted &&
@@ -222,8 +209,11 @@ function distinctiveValues(found, query) {
  * @param {URLSearchParams} query
  */
 function countedValues(found, key, query) {
+  /** @param {number} traces of the sample */
+  const scaled = (traces) =>
+    found.examined < found.total ? `about ${number(Math.round((traces * found.total) / found.examined))}` : traces;
   /** @param {Child} label @param {number} traces */
-  const row = (label, traces) => [label, traces, shareBar(traces / found.examined, "manual")];
+  const row = (label, traces) => [label, scaled(traces), shareBar(traces / found.examined, "manual")];
   const rows = found.values.map((it) => row(valueLink(query, key, it), it.traces));
   if (found.without_value) rows.push(row("no such value", found.without_value));
   const more = found.distinct - found.values.length;

@@ -7,11 +7,13 @@ import { countsPlot } from "./plot.js";
 
 /** @import { Cause, Kind, Kinds, Shortfall } from "./api.js" */
 
-/** @typedef {Omit<Kinds, "kinds"> & {kinds: (Kind & Pick<Kinds, "timeline">)[], since: string, unlisted: number, baselines: number}} Counted */
+/** @typedef {Omit<Kinds, "kinds"> & {kinds: (Kind & Pick<Kinds, "timeline">)[], since: string, unlisted: number, baselines: number, cleared: number}} Counted */
 
 const ROWS_SHOWN = 12;
 /** The most that the API lists. */
 const MOST_KINDS = 1000;
+/** The classes that come first. */
+const FAILURES = ["error", "undecided"];
 const HEADINGS = ["#Traces", "Class", "Cause", "Over time", "#First", "#Newest", "#Partial"];
 
 /** Whether the reader has opened the further causes. Each refresh builds the panel anew. */
@@ -71,16 +73,27 @@ export async function countCauses(filters) {
   const found = await ask("kinds", query);
   let kinds = withTimeline(found);
   if (traceCount(kinds) < found.total && !query.has("class")) {
-    query.set("class", "error");
-    const failures = withTimeline(await ask("kinds", query));
+    const ofClass = FAILURES.map((name) => ask("kinds", new URLSearchParams([...query, ["class", name]])));
+    const failures = (await Promise.all(ofClass)).flatMap(withTimeline);
     kinds = [...new Map([...failures, ...kinds].map((kind) => [kind.kind, kind])).values()];
   }
   const since = found.searched_back_to ?? filters.get("start") ?? "";
   const unlisted = Math.max(0, found.total - traceCount(kinds));
-  // Nothing is wrong with a baseline's requests.
-  const shown = kinds.filter((kind) => kind.class !== "baseline" || filters.has("class") || filters.has("kind"));
-  const baselines = traceCount(kinds) - traceCount(shown);
-  return { ...found, kinds: shown, total: found.total - baselines, baselines, since, unlisted };
+  // Nothing is wrong with these requests.
+  const [baselines, cleared] = ["baseline", "cleared"].map((name) =>
+    kinds.filter((kind) => kind.class === name && !filters.has("class") && !filters.has("kind")),
+  );
+  const shown = kinds.filter((kind) => !baselines.includes(kind) && !cleared.includes(kind));
+  const total = found.total - traceCount(kinds) + traceCount(shown);
+  return {
+    ...found,
+    kinds: shown,
+    total,
+    baselines: traceCount(baselines),
+    cleared: traceCount(cleared),
+    since,
+    unlisted,
+  };
 }
 
 /** @param {Kinds} found */
@@ -116,7 +129,7 @@ export function causesPanel(found, end, linkWith) {
   ];
   // A healthy fleet has slow requests in every operation, which must not push a rare failure off the screen.
   const kinds = found.kinds.toSorted(
-    (a, b) => Number(b.class === "error") - Number(a.class === "error") || b.count - a.count,
+    (a, b) => Number(FAILURES.includes(b.class)) - Number(FAILURES.includes(a.class)) || b.count - a.count,
   );
   const further = kinds.slice(ROWS_SHOWN);
   const rest = h(
@@ -145,6 +158,12 @@ export function causesPanel(found, end, linkWith) {
         "This leaves out ",
         h("a", { href: linkWith({ class: "baseline" }) }, count(found.baselines, "healthy request")),
         ", kept for comparison.",
+      ),
+    found.cleared > 0 &&
+      note(
+        "This leaves out ",
+        h("a", { href: linkWith({ class: "cleared" }) }, count(found.cleared, "cleared request")),
+        ", whose silent host has since answered.",
       ),
     found.unlisted > 0 &&
       warning(

@@ -32,6 +32,8 @@ const GAP_MEANINGS = new Map([
     "unreachable",
     "The host did not answer in time. If it comes back with its pool, a later revision can add its spans.",
   ],
+  ["late", "The host was being heard, and its records had not come by the deadline. A later revision can add them."],
+  ["unrecorded", "These spans never reached the host's pool, so a larger pool would not have kept them."],
   ["running", "The work had not ended when this revision was sealed. A later revision has the rest."],
   ["unanswered", "A call or a span is known to exist, and no host that answered has the other end or the span."],
   ["unverified", "Nothing is known to be missing, but this host cannot prove that it has everything."],

@@ -6,6 +6,9 @@ import { DEFAULT_HOURS } from "./range.js";
 
 /** @import { Child } from "./dom.js" */
 
+/** In letters. A field is as wide as its value, and the form wraps. */
+const NARROWEST = 6;
+
 /** @type {[string, string, string | string[]][]} */
 const FIELDS = [
   ["start", "Since (UTC)", `${DEFAULT_HOURS}h or 02:40`],
@@ -15,7 +18,7 @@ const FIELDS = [
   ["host", "Host", "any"],
   ["attribute", "Attribute", "key=value, !=, ^=, >"],
   ["min_duration", "Slower than", "250ms"],
-  ["class", "Class", ["error", "slow", "manual", "sampled", "related", "baseline"]],
+  ["class", "Class", ["error", "undecided", "slow", "manual", "sampled", "related", "baseline", "cleared"]],
   ["rule", "Rule", "any"],
   ["verdict", "Verdict", ["complete", "partial", "unverified"]],
   ["doubt", "Doubt", ["near", "remote"]],
@@ -51,7 +54,13 @@ export function filterForm(query, ...extras) {
           { name },
           ...["", ...hint].map((choice) => h("option", { value: choice, selected: choice === value }, choice || "any")),
         )
-      : h("input", { name, value, placeholder: hint, spellcheck: "false" });
+      : h("input", {
+          name,
+          value,
+          placeholder: hint,
+          size: Math.max(NARROWEST, (value || hint).length + 2),
+          spellcheck: "false",
+        });
     return h("label", { "data-field": name }, label, control);
   });
   const chips = rest.map(([name, value]) => {

@@ -82,8 +82,14 @@ export function findings(trace, tree, select) {
   return h(
     "div",
     { class: "findings" },
+    classCard(trace.class),
     ["failure", "missing"].includes(cause.basis) &&
-      card("error", "Cause", ...where(cause, causeNode(trace, tree)), h("small", {}, symptom(cause))),
+      card(
+        trace.class === "undecided" ? "undecided" : "error",
+        "Cause",
+        ...where(cause, causeNode(trace, tree)),
+        h("small", {}, symptom(cause)),
+      ),
     wait &&
       card(
         cause.basis === "wait" ? "slow" : "plain",
@@ -104,6 +110,17 @@ export function findings(trace, tree, select) {
       ),
     triggerCard(trace),
     relatedCard(trace),
+  );
+}
+
+/**
+ * Explains the two classes that no span shows.
+ * @param {string} name
+ */
+function classCard(name) {
+  if (name === "undecided") return card(name, "Undecided", "The request may have failed, and the records cannot tell.");
+  return (
+    name === "cleared" && card("plain", "Cleared", "It was kept for a host's silence, and that host has answered.")
   );
 }
 
@@ -132,7 +149,7 @@ function triggerLine(trigger) {
   return h(
     "div",
     { class: "trigger" },
-    badge(trigger.class),
+    badge(trigger.undecided ? "undecided" : trigger.class),
     ` ${what} on ${trigger.host}`,
     trigger.rule && h("small", {}, `rule ${trigger.rule}`),
     h("small", {}, clock(trigger.time)),

@@ -84,8 +84,10 @@ async function fleetMarks() {
   /** @type {[{hosts: Host[]}, Classes, {samples: Sample[]}]} */
   const [{ hosts }, ledger, { samples }] = await Promise.all([ask("fleet"), ask("ledger"), ask("ledger/history")]);
   const silent = hosts.filter((host) => host.state === "silent").map((host) => host.name);
+  const unknown = hosts.filter((host) => host.state === "unknown").length;
   return [
     badge("plain", `${count(hosts.filter((host) => host.state === "up").length, "host")} up`),
+    unknown > 0 && badge("slow", `${count(unknown, "host")} unknown, as no report could be stored`),
     alarm(silent, "host", "silent"),
     ...refusalMarks([...samples, { ...ledger, time: new Date(now()).toJSON() }]),
   ];

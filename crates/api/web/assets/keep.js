@@ -5,6 +5,7 @@ import { Forbidden, ask, askToTrigger, traceLink } from "./api.js";
 import { button, fill, h, note, warning } from "./dom.js";
 import { address } from "./filters.js";
 import { clock, count, duration, someOf } from "./format.js";
+import { sleep } from "./live.js";
 import { now } from "./now.js";
 import { parseRange } from "./range.js";
 
@@ -16,15 +17,17 @@ import { parseRange } from "./range.js";
  */
 
 const LINKS_SHOWN = 5;
+const LONGEST_COLLECTION_MS = 20_000;
 /** The filters that a host can test. The others are of a whole trace, or of why it was kept. */
 const HOST_FILTERS = ["service", "operation", "min_duration", "host", "attribute", "start", "end"];
 
 /**
  * The offer to search the hosts by a search's filters, if it has any that they can test.
  * @param {URLSearchParams} query
+ * @param {() => unknown} onStored called once the kept requests are stored
  * @returns {HTMLElement | false}
  */
-export function keepPanel(query) {
+export function keepPanel(query, onStored) {
   const [service, operation, shortest, host] = ["service", "operation", "min_duration", "host"].map(
     (name) => query.get(name) || undefined,
   );
@@ -50,6 +53,7 @@ export function keepPanel(query) {
       const [from, to] = parseRange(query, now());
       const [since, until] = [from, to].map((time) => new Date(time).toJSON() ?? undefined);
       const kept = await askToTrigger({ service, operation, min_duration: shortest, attributes, since, until });
+      if (kept.trace_ids.length > 0) untilStored(kept).then(onStored, onStored);
       return [...describe(kept), await historyNote(from)];
     };
     fill(outcome, await keep().catch(refusal));
@@ -58,6 +62,26 @@ export function keepPanel(query) {
   const offer =
     "They still hold their latest requests, flagged or not. Those that match in this range of time are kept.";
   return h("section", { class: "panel keep" }, h("p", { class: "actions" }, search, offer), outcome);
+}
+
+/**
+ * Waits a while for the kept requests to be stored, and returns how many are.
+ * @param {Kept} kept
+ */
+export async function untilStored({ trace_ids: ids }) {
+  const request = {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: JSON.stringify({ trace_ids: ids }),
+  };
+  let stored = 0;
+  for (const start = performance.now(); stored < ids.length && performance.now() - start < LONGEST_COLLECTION_MS;) {
+    await sleep(1000);
+    /** @type {{traces: {state: string}[]}} */
+    const { traces } = await ask("bulk/status", {}, request);
+    stored = traces.filter(({ state }) => state === "stored").length;
+  }
+  return stored;
 }
 
 /**

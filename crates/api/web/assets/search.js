@@ -5,7 +5,7 @@ import { breakdownPanel } from "./breakdown.js";
 import { causeLink, causesPanel, countCauses, shardWarning } from "./causes.js";
 import { badge, button, fill, h, note, panel, settlingBadge, table, verdictBadge, warning } from "./dom.js";
 import { address, filterForm } from "./filters.js";
-import { clock, duration } from "./format.js";
+import { clock, count, duration } from "./format.js";
 import { keepPanel } from "./keep.js";
 import { keepFresh, whileInUse } from "./live.js";
 import { now } from "./now.js";
@@ -60,7 +60,8 @@ export async function showSearch(main, typed) {
     filterForm(query, h("label", { class: "inline" }, live, "Live")),
     paused,
     problems,
-    keepPanel(query),
+    // A range that has ended is not live, so nothing else would list what the hosts have kept.
+    keepPanel(query, () => refresh()),
     results,
   ]);
   /** @param {Record<string, string>} changes */
@@ -121,7 +122,13 @@ async function panels(query, width, linkWith, paging, breakdown) {
       h("a", { href: address([["start", "7d"]]) }, "Show the last week, unfiltered"),
     );
     const syntax = query.get("attribute") && note(ATTRIBUTE_FORMS);
-    return [shardWarning(found), latency, panel("No traces", "", advice, syntax, draftsNote(found)), rates];
+    return [
+      shardWarning(found),
+      ...asides(found, linkWith),
+      latency,
+      panel("No traces", "", advice, syntax, draftsNote(found)),
+      rates,
+    ];
   }
   const plotted = found.traces.concat(
     found.next ? await sampleEarlier(filters, from, Date.parse(found.traces.at(-1)?.time ?? "") || to) : [],
@@ -134,12 +141,16 @@ async function panels(query, width, linkWith, paging, breakdown) {
     "span",
     {},
     badge("error"),
+    plotted.some((trace) => trace.class === "undecided") && badge("undecided"),
     badge("slow"),
     badge("manual"),
-    ...["sampled", "related", "baseline"].map((name) => plotted.some((trace) => trace.class === name) && badge(name)),
+    ...["sampled", "related", "baseline", "cleared"].map(
+      (name) => plotted.some((trace) => trace.class === name) && badge(name),
+    ),
     ` hollow if partial${found.next ? ", with busy times sampled at intervals" : ""}; drag to narrow`,
   );
   return [
+    ...asides(found, linkWith),
     causes,
     breakdown(filters, await kind, found.next ? Infinity : found.traces.filter((trace) => trace.revision).length),
     latency,
@@ -148,6 +159,24 @@ async function panels(query, width, linkWith, paging, breakdown) {
     await listPanel(filters, found, paging.left?.rows ?? ROWS, (rows) =>
       paging.hold({ rows, range: [from, listedUntil] }),
     ),
+  ];
+}
+
+/**
+ * What the search leaves out by its class and by its range.
+ * @param {Found} found
+ * @param {(changes: Record<string, string>) => string} linkWith
+ */
+function asides({ undecided, expired_before: expiry }, linkWith) {
+  const traces = undecided?.count
+    ? `${undecided.exact ? "" : "about "}${count(undecided.count, "undecided trace")}`
+    : "any undecided traces";
+  const link = h("a", { href: linkWith({ class: "undecided" }) }, traces);
+  return [
+    undecided &&
+      (undecided.count > 0 || !undecided.exact) &&
+      h("p", { class: "warning" }, "This leaves out ", link, ", which may have failed too."),
+    expiry && note(`The retention keeps no traces from before ${clock(expiry)}.`),
   ];
 }
 

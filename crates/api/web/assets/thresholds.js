@@ -34,6 +34,18 @@ export function news({ slowdown, changes }) {
 }
 
 /**
+ * The changes in a range, and a rise of the day before that still held at its start.
+ * @param {Threshold} threshold
+ * @param {number} from
+ * @param {number} to
+ */
+function changesFor({ changes }, from, to) {
+  const last = changes.findLast(({ time }) => Date.parse(time) < from && Date.parse(time) >= from - NEWS_MS);
+  const rise = last && last.to_ns > last.from_ns ? last : undefined;
+  return changes.filter((it) => it === rise || (Date.parse(it.time) >= from && Date.parse(it.time) <= to));
+}
+
+/**
  * The news that bears on a search, if there is any. The search works without it.
  * @param {URLSearchParams} filters
  * @param {number} from
@@ -51,7 +63,7 @@ export async function newsPanel(filters, from, to) {
     .map((threshold) => ({
       ...threshold,
       slowdown: threshold.slowdown && Date.parse(threshold.slowdown.since) <= to ? threshold.slowdown : null,
-      changes: threshold.changes.filter(({ time }) => Date.parse(time) >= from && Date.parse(time) <= to),
+      changes: changesFor(threshold, from, to),
     }))
     .filter(hasNews)
     .sort((a, b) => b.samples - a.samples);

@@ -3,7 +3,9 @@
 /** @import { Gap, Outline, Site, Source } from "./api.js" */
 
 export const NONE = -1;
-const CONSUMER = 5;
+const [SERVER, CLIENT, CONSUMER] = [2, 3, 5];
+/** Of the spans that share an ID, only so many are considered as parents. */
+const MOST_TWINS = 64;
 const MOST_ADOPTERS = 100;
 
 /** A trace's spans, in the API's order. Times are in nanoseconds after `origin`, and NaN where unknown. */
@@ -41,6 +43,9 @@ export class Spans {
 
 /** Its nodes are numbered: the spans first, then the gaps. */
 export class Tree {
+  /** @type {Map<number, number>} the next span with the same ID */
+  #nextTwin = new Map();
+
   /**
    * @param {Spans} spans
    * @param {Gap[]} gaps
@@ -63,6 +68,8 @@ export class Tree {
     this.from = Infinity;
     this.to = -Infinity;
     for (let node = this.spanCount - 1; node >= 0; node--) {
+      const twin = this.byId.get(spans.ids[node]);
+      if (twin !== undefined) this.#nextTwin.set(node, twin);
       this.byId.set(spans.ids[node], node);
       if (spans.starts[node] < this.from) this.from = spans.starts[node];
       if (this.end(node) > this.to) this.to = this.end(node);
@@ -70,8 +77,41 @@ export class Tree {
     for (let node = 0; node < size; node++) {
       this.parent[node] = this.byId.get(this.gap(node)?.parent_span_id ?? spans.parents[node]) ?? NONE;
     }
+    if (this.#nextTwin.size > 0) for (let node = 0; node < this.spanCount; node++) this.#chooseParent(node);
     this.#adoptOrphans();
     this.#arrange();
+  }
+
+  /** @param {string} id */
+  #withId(id) {
+    const nodes = [];
+    for (let node = this.byId.get(id); node !== undefined && nodes.length < MOST_TWINS; node = this.#nextTwin.get(node))
+      nodes.push(node);
+    return nodes;
+  }
+
+  /**
+   * Of the spans with its parent's ID, takes one of its own source unless it begins a visit, and then the nearest in
+   * time. In Zipkin's model a server span has the ID and the parent of the client span that called it.
+   * @param {number} child
+   */
+  #chooseParent(child) {
+    const { ids, parents, kinds, sources, starts } = this.spans;
+    const [{ service, host }, kind, start] = [sources[child], kinds[child], starts[child]];
+    const callers = kind === SERVER ? this.#withId(ids[child]) : [];
+    const caller = callers.find((node) => kinds[node] === CLIENT && parents[node] === parents[child]);
+    if (caller !== undefined) this.parent[child] = caller;
+    if (caller !== undefined || !this.#nextTwin.has(this.parent[child])) return;
+    /** @param {number} node */
+    const isForeign = (node) =>
+      Number(
+        kind !== SERVER && kind !== CONSUMER && (sources[node].service !== service || sources[node].host !== host),
+      );
+    /** @param {number} node */
+    const apart = (node) => Math.max(0, starts[node] - start, start - this.end(node));
+    this.parent[child] = this.#withId(parents[child]).reduce((best, node) =>
+      (isForeign(node) - isForeign(best) || apart(node) - apart(best)) < 0 ? node : best,
+    );
   }
 
   /**

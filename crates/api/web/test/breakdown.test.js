@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { NO_EXPORT_DELAY, alterAnswers, page, sendChain, shows, site, startCluster, stored } from "./harness.js";
+import { NO_EXPORT_DELAY, alterAnswers, page, sendChain, shows, site, startCluster, stored, until } from "./harness.js";
 
 startCluster("--hosts", "2", "--coordinators", "1", "--stores", "1", ...NO_EXPORT_DELAY);
 
@@ -83,7 +83,7 @@ test("a search of the hosts keeps to the range of time, and ignores no filter", 
   assert.equal(await page.getByText("Search the hosts").count(), 0);
 });
 
-test("changes in latency are those since the range's start, however long ago that is", async () => {
+test("changes in latency are those since the range's start, and a rise that holds at that start", async () => {
   const changed = (operation, hours) => ({
     ...{ service: "rates", operation, named: true, slow_ns: 2e6, samples: 500, slowdown: null },
     changes: [{ time: new Date(Date.now() - hours * 3_600_000), from_ns: 1e6, to_ns: 2e6 }],
@@ -92,7 +92,7 @@ test("changes in latency are those since the range's start, however long ago tha
   await page.route(/v1\/thresholds/, (route) =>
     route.fulfill({ json: { thresholds: route.request().url().includes("news") ? all.slice(0, 2) : all } }),
   );
-  for (const [start, rows] of Object.entries({ "2h": 1, "6h": 2, "7d": 3 })) {
+  for (const [start, rows] of Object.entries({ "30m": 2, "2h": 2, "6h": 2, "7d": 3 })) {
     await page.goto(`${site}/?start=${start}`);
     await shows("h2", "Changes in latency");
     assert.equal(await page.locator("tr", { hasText: "The usual rose" }).count(), rows, start);
@@ -102,4 +102,49 @@ test("changes in latency are those since the range's start, however long ago tha
 test("the fleet says how long a host may be gone before it counts as silent", async () => {
   await page.goto(`${site}/fleet`);
   await shows(".findings", "none silent for over 15 s");
+});
+
+test("a sample's count is scaled to all the traces, and marked", async () => {
+  await fail("sampled");
+  const values = [{ value: "host-1", traces: 1991, resource_of: null }];
+  await alterAnswers(/breakdown.*by=/, (found) => ({ ...found, values, examined: 2000, total: 4300 }));
+  await page.goto(`${site}/?service=sampled`);
+  await shows(".counted tr", "about 4,281");
+});
+
+test("a request that the hosts have kept is listed though the range has ended", async () => {
+  const id = await sendChain([{ service: "bygone", name: "work", kind: 2 }]);
+  const end = Date.now() + 1500;
+  await until(() => Date.now() > end + 500);
+  await page.goto(`${site}/?service=bygone&start=1h&end=${new Date(end).toJSON()}`);
+  assert.equal(await page.getByLabel("Live").isChecked(), false);
+  await page.getByText("Search the hosts").click();
+  await shows(".newest tr", id);
+});
+
+test("the form shows its whole values in a window of 1280 px", async () => {
+  await page.setViewportSize({ width: 1280, height: 720 });
+  const range = { start: "2027-01-05T02:40:00.000Z", end: "2027-01-05T02:55:00.000Z" };
+  const names = { service: "checkout-gateway", operation: "GET /quote/{parcel}", attribute: "service.version=1.5.0" };
+  await page.goto(`${site}/?${new URLSearchParams({ ...range, ...names })}`);
+  await shows(".filters", "Service");
+  const isCut = (inputs) => inputs.filter((it) => it.scrollWidth > it.clientWidth).map((it) => it.name);
+  assert.deepEqual(await page.locator(".filters input").evaluateAll(isCut), []);
+});
+
+test("a range that reaches past the retention says so", async () => {
+  await page.goto(`${site}/?service=nothing&start=30d`);
+  await shows(".note", "The retention keeps no traces from before");
+});
+
+test("a search for errors leads to the undecided traces beside them", async () => {
+  const stamp = `1 2a cancelled 0\nbegin entry ${Date.now() - 100}000000 0  watch\nend 2\n.`;
+  const attributes = { "backtrail.visit": stamp, "backtrail.ended_by": "unknown" };
+  const id = await sendChain([{ service: "streams", name: "watch", kind: 2, attributes }]);
+  assert.equal((await stored(id)).class, "undecided");
+  await page.goto(`${site}/?service=streams&class=error`);
+  await page.locator(".warning a", { hasText: "1 undecided trace" }).click();
+  await page.locator(".newest tr", { hasText: "undecided" }).getByText(id).click();
+  await shows(".findings", "the records cannot tell");
+  await shows(".trigger .badge", "undecided");
 });

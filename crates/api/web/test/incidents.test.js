@@ -21,11 +21,12 @@ startCluster(
 );
 
 /** Opens a cause from the first view once it has this many traces, and compares it with healthy requests. */
-async function compare(service, operation) {
+async function compare(service, operation, hasNone = false) {
   const isWanted = (kind) => kind.service === service && kind.operation === operation && kind.count >= 30;
   const { kind } = await until(async () => (await api("kinds")).kinds?.find(isWanted));
   await page.goto(site);
   await page.click(`a.cause[href*="kind=${kind}"]`);
+  if (hasNone) await shows(".apart", "No healthy request of this kind is stored");
   await page.getByText("Compare with healthy requests").click();
   await shows(".apart", "of healthy requests.");
 }
@@ -44,8 +45,8 @@ test("two clicks name the bad deploy's version and country, and a third narrows 
   await shows(".counted tr", /oslo.*100%/);
 });
 
-test("two clicks name the slow instance's host", async () => {
-  await compare("routing", "SELECT lanes");
+test("two clicks name the slow instance's host, and another cause's baseline is not used for it", async () => {
+  await compare("routing", "SELECT lanes", true);
   await shows(".apart tbody tr:first-child", `host.name ${named("routing-1").host}`);
 });
 

@@ -97,3 +97,24 @@ test("the critical path takes what was waited for, and stops at a timeout", () =
   );
   assert.deepEqual(path.stretches.get(4), [90, 35]);
 });
+
+test("a shared parent ID is resolved by source, and then by time", () => {
+  const sources = ["a", "b"].map((host) => ({ service: "s", host }));
+  /** Each span is [ID, parent, source, kind, start, duration]. */
+  const parents = (...rows) => {
+    const spans = rows.map(([id, parent, source, kind, start, took]) => [id, parent, source, id, kind, start, took, 0]);
+    return [...new Tree(new Spans({ origin_unix_ns: "0", spans, sources }), []).parent];
+  };
+  const twins = [
+    ["x", "", 0, 1, 0, 10],
+    ["x", "", 1, 1, 1, 10],
+    ["x", "", 1, 1, 50, 10],
+  ];
+  const children = [
+    ["p", "x", 1, 1, 5, 1],
+    ["q", "x", 1, 1, 55, 1],
+    ["visit", "x", 0, 2, 56, 1],
+  ];
+  assert.deepEqual(parents(...twins, ...children), [-1, -1, -1, 1, 2, 2]);
+  assert.deepEqual(parents(["x", "", 0, 3, 0, 9], ["x", "", 1, 2, 1, 7], ["y", "x", 1, 1, 2, 1]), [-1, 0, 1]);
+});

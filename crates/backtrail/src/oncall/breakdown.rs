@@ -63,7 +63,10 @@ impl Breakdown {
         if let Some(values) = &self.values {
             let none = (self.without_value > 0).then_some(("(none)", self.without_value));
             let row = |(value, traces): (&str, u64)| {
-                [traces.to_string(), percent(traces as f64 / self.examined as f64), value.into()]
+                let share = traces as f64 / self.examined as f64;
+                let traces =
+                    if self.examined < total { format!("~{:.0}", share * total as f64) } else { traces.to_string() };
+                [traces, percent(share), value.into()]
             };
             let rows = values.iter().map(|it| (&*it.value, it.traces)).chain(none).map(row);
             return format!("{}{of}.\n", table(["TRACES", "SHARE", "VALUE"], rows));
@@ -101,6 +104,12 @@ mod tests {
         let value = json!({"key": "country", "value": "NO", "share": 1.0, "usual_share": 0.1});
         let text = text(json!({"examined": 200, "compared": 20, "distinctive": [value], "usual_from": "baseline"}));
         assert!(text.contains("Only 20 of all 200 traces") && text.contains("the other 180"), "{text}");
+    }
+
+    #[test]
+    fn a_samples_count_is_scaled_to_all_the_traces_and_marked() {
+        let text = text(json!({"examined": 50, "values": [{"value": "a", "traces": 45}]}));
+        assert!(text.lines().nth(1).unwrap().starts_with("~180 "), "{text}");
     }
 
     #[test]

@@ -205,8 +205,17 @@ struct Found {
     unreachable_shards: Vec<Unreachable>,
     maybe_lost_shards: Vec<u32>,
     unsearched_drafts: bool,
+    undecided: Option<Undecided>,
+    expired_before: Option<String>,
     #[serde(flatten)]
     breakdown: super::breakdown::Breakdown,
+}
+
+/// The traces that a search for errors would match, but for their class.
+#[derive(Deserialize)]
+struct Undecided {
+    count: u64,
+    exact: bool,
 }
 
 #[derive(Deserialize)]
@@ -218,6 +227,7 @@ struct Unreachable {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(&args.client)?;
     let (start, end) = api_times(args.start, args.end, SystemTime::now());
+    let has_range = start.is_some() || end.is_some();
     let is_breakdown = args.by.is_some() || args.distinctive;
     let filters = [
         ("service", args.service),
@@ -246,6 +256,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     let found: Found = client.read(path, &query).await?;
     write!(std::io::stdout(), "{}", if is_breakdown { found.breakdown.text(found.total) } else { found.table() })?;
+    found.asides(has_range).iter().for_each(|line| eprintln!("{line}"));
     if let Some(next) = &found.next {
         eprintln!("To go on, add --page {}", harmless(next));
     }
@@ -274,6 +285,20 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Found {
+    /// A search with no range always reaches past the retention, which matters only if it finds nothing.
+    fn asides(&self, has_range: bool) -> Vec<String> {
+        let undecided = self.undecided.as_ref().and_then(|&Undecided { count, exact }| match (count, exact) {
+            (0, true) => None,
+            (0, false) => Some("Undecided traces could not all be counted".into()),
+            (_, true) => Some(format!("This leaves out {}", text::count(count, "undecided trace"))),
+            (_, false) => Some(format!("This leaves out about {}, or more", text::count(count, "undecided trace"))),
+        });
+        let undecided = undecided.map(|text| format!("{text}. Those may have failed too: use --class undecided."));
+        let expiry = self.expired_before.as_ref().filter(|_| has_range || self.traces.is_empty() && self.total == 0);
+        let expiry = expiry.map(|time| format!("The retention keeps no traces from before {} UTC.", text::time(time)));
+        undecided.into_iter().chain(expiry).collect()
+    }
+
     fn table(&self) -> String {
         if !self.kinds.is_empty() {
             return self.kinds_table();
@@ -397,6 +422,19 @@ mod tests {
     fn a_start_may_have_an_offset_or_lie_at_the_end_of_time() {
         assert_eq!(at_three(Some("2027-01-02T02:00:00+01:00"), Some("01:10")).1.unwrap(), "2027-01-02T01:10:00Z");
         assert!(at_three(Some("9999-12-31T23:00:00Z"), Some("02:55")).1.is_some());
+    }
+
+    #[test]
+    fn a_search_tells_of_undecided_traces_and_of_the_retention() {
+        let answer =
+            json!({"total": 1, "undecided": {"count": 2, "exact": true}, "expired_before": "2027-01-05T02:40:00Z"});
+        let found: Found = serde_json::from_value(answer).unwrap();
+        let expected = [
+            "This leaves out 2 undecided traces. Those may have failed too: use --class undecided.",
+            "The retention keeps no traces from before 2027-01-05 02:40:00 UTC.",
+        ];
+        assert_eq!(found.asides(true), expected);
+        assert_eq!(found.asides(false), expected[..1]);
     }
 
     #[test]

@@ -68,6 +68,8 @@ struct Heading {
 struct Trigger {
     host: String,
     class: String,
+    #[serde(default)]
+    undecided: bool,
     rule: String,
     error: String,
     threshold_ns: Option<u64>,
@@ -84,7 +86,8 @@ impl Trigger {
         let reasons = if reasons.is_empty() { String::new() } else { format!(" ({})", reasons.join(": ")) };
         let related =
             if self.related.is_empty() { String::new() } else { format!(", with {}", self.related.join(" ")) };
-        format!("{} trigger on {}{reasons}{related}", self.class, self.host)
+        let class = if self.undecided { "undecided" } else { &self.class };
+        format!("{class} trigger on {}{reasons}{related}", self.host)
     }
 }
 

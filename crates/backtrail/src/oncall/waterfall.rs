@@ -12,6 +12,11 @@ const HOST_WIDTH: usize = 14;
 const BAR_WIDTH: usize = 36;
 /// Deeper spans are drawn at this depth, so that their names stay readable.
 const DEEPEST: usize = 12;
+/// Of the spans that share an ID, only so many are considered as parents.
+const MOST_TWINS: usize = 64;
+const SERVER: i64 = 2;
+const CLIENT: i64 = 3;
+const CONSUMER: i64 = 5;
 
 /// A row of the API's outline, which sends it as an array in this order.
 #[derive(Deserialize)]
@@ -20,7 +25,7 @@ pub struct Span {
     parent: String,
     source: usize,
     pub name: String,
-    _kind: i64,
+    kind: i64,
     start_ns: Option<i128>,
     duration_ns: Option<u64>,
     failed: u8,
@@ -67,7 +72,11 @@ pub struct Waterfall {
 
 impl Waterfall {
     pub fn title(&self, span: &Span) -> String {
-        harmless(&format!("{} {}", self.sources.get(span.source).map_or("", |source| &source.service), span.name))
+        harmless(&format!("{} {}", self.service(span), span.name))
+    }
+
+    fn service(&self, span: &Span) -> &str {
+        self.sources.get(span.source).map_or("", |source| &source.service)
     }
 
     pub fn host(&self, span: &Span) -> String {
@@ -115,15 +124,33 @@ impl Waterfall {
         drawing
     }
 
+    /// Of the spans with its parent's ID, one of its own source unless it begins a visit, and then the nearest in time.
+    /// In Zipkin's model a server span has the ID and the parent of the client span that called it.
+    fn parent_of(&self, child: &Span, places: &HashMap<&str, Vec<usize>>) -> Option<usize> {
+        let with_id = |id: &str| places.get(id).into_iter().flatten().take(MOST_TWINS).copied();
+        let is_caller = |it: &Span| child.kind == SERVER && it.kind == CLIENT && it.parent == child.parent;
+        let distance = |&place: &usize| {
+            let span = &self.spans[place];
+            let apart_ns = child.start_ns.zip(span.start_ns).map_or(i128::MAX, |(start, from)| {
+                (from - start).max(start - from - i128::from(span.duration_ns.unwrap_or(0))).max(0)
+            });
+            let is_foreign = (self.host(span), self.service(span)) != (self.host(child), self.service(child));
+            (is_foreign && ![SERVER, CONSUMER].contains(&child.kind), apart_ns)
+        };
+        let caller = with_id(&child.id).find(|&place| is_caller(&self.spans[place]));
+        caller.or_else(|| with_id(&child.parent).min_by_key(distance))
+    }
+
     /// Each span's place and depth, once, parents first and siblings by their start. A span whose parent is absent is
     /// a root, and so is the earliest of any that name each other as parents.
     fn in_tree_order(&self) -> Vec<(usize, usize)> {
         let mut by_start: Vec<_> = (0..self.spans.len()).collect();
         by_start.sort_by_key(|&place| self.spans[place].start_ns.unwrap_or(i128::MAX));
-        let places: HashMap<_, _> = by_start.iter().rev().map(|&place| (&self.spans[place].id, place)).collect();
+        let mut places = HashMap::<&str, Vec<usize>>::new();
+        by_start.iter().for_each(|&place| places.entry(&self.spans[place].id).or_default().push(place));
         let (mut roots, mut children) = (Vec::new(), vec![Vec::new(); self.spans.len()]);
         for &place in &by_start {
-            places.get(&self.spans[place].parent).map_or(&mut roots, |&parent| &mut children[parent]).push(place);
+            self.parent_of(&self.spans[place], &places).map_or(&mut roots, |parent| &mut children[parent]).push(place);
         }
         let (mut order, mut seen) = (Vec::new(), vec![false; self.spans.len()]);
         for root in roots.into_iter().chain(by_start) {
@@ -179,6 +206,21 @@ mod tests {
 !     [gap] host-7: crashed
 ";
         assert_eq!(waterfall(spans, gaps).draw(), expected[1..]);
+    }
+
+    #[test]
+    fn a_shared_parent_id_is_resolved_by_source_and_then_by_time() {
+        let spans = json!([
+            ["x", "", 0, "", 1, 0, 10, 0],
+            ["x", "", 1, "", 1, 1, 10, 0],
+            ["x", "", 1, "", 1, 50, 10, 0],
+            ["of the second", "x", 1, "", 1, 5, 1, 0],
+            ["of the third", "x", 1, "", 1, 55, 1, 0],
+            ["a visit of the third", "x", 0, "", 2, 56, 1, 0],
+        ]);
+        assert_eq!(waterfall(spans, json!([])).in_tree_order(), [(0, 0), (1, 0), (3, 1), (2, 0), (4, 1), (5, 1)]);
+        let zipkin = json!([["x", "", 0, "", 3, 0, 9, 0], ["x", "", 1, "", 2, 1, 7, 0], ["y", "x", 1, "", 1, 2, 1, 0]]);
+        assert_eq!(waterfall(zipkin, json!([])).in_tree_order(), [(0, 0), (1, 1), (2, 2)]);
     }
 
     #[test]

@@ -15,6 +15,9 @@ impl Fleet {
             let ledger = if host.expired { close(ledger) } else { ledger };
             let lost = host.lost.iter().map(|(epoch, status)| close(self.books.correct((id, *epoch), status.ledger)));
             let is_declared = self.inventory.is_expected(id);
+            let report_age_ms = host.reported_unix_ms.map(|reported| unix_ms.saturating_sub(reported));
+            // The fleet's clock runs only while coordinators sync.
+            let listened_ms = if host.has_departed() { u64::MAX } else { self.clock_ms - host.heard_clock_ms };
             FleetHost {
                 abrupt_losses: host.abrupt_losses,
                 entry: RosterEntry {
@@ -25,7 +28,8 @@ impl Fleet {
                 status: HostStatus { ledger, ..host.status.clone() },
                 lost: lost.fold(host.retired, add),
                 unknown: host.pools().filter_map(|(epoch, _)| self.books.unknown((id, epoch))).collect(),
-                report_age_ms: host.reported_unix_ms.map(|reported| unix_ms.saturating_sub(reported)),
+                report_age_ms,
+                deaf_ms: report_age_ms.unwrap_or(0).saturating_sub(listened_ms),
             }
         });
         // A pool can store a trace and die before it is registered.
@@ -45,4 +49,25 @@ impl Fleet {
     pub(super) fn is_listed(&self, (id, epoch): Origin) -> bool {
         (id, epoch) == API || self.hosts.get(&id).is_some_and(|host| host.pools().any(|(pool, _)| pool == epoch))
     }
+}
+
+#[test]
+fn time_in_which_no_coordinator_synced_is_no_silence_of_a_host() {
+    use backtrail_model::{Epoch, HostId, HostInfo};
+    use backtrail_wire::store::{HostReport, Sync};
+
+    let info = HostInfo { name: "a".into(), epoch: Epoch(1), ..HostInfo::default() };
+    let report = HostReport {
+        host: HostId::of("a"),
+        epoch: info.epoch,
+        status: HostStatus::default(),
+        open: Default::default(),
+        unix_ms: 1000,
+    };
+    let mut fleet = Fleet::default();
+    fleet.sync(&Sync { registered: vec![info], statuses: vec![report], ..Sync::default() }, 1000);
+    let ages = |fleet: &Fleet, unix_ms| fleet.view(unix_ms).hosts.pop().map(|it| (it.report_age_ms, it.deaf_ms));
+    assert_eq!(ages(&fleet, 61_000), Some((Some(60_000), 60_000)));
+    (61..=81).for_each(|second| fleet.sync(&Sync::default(), second * 1000));
+    assert_eq!(ages(&fleet, 81_000), Some((Some(80_000), 58_000)));
 }

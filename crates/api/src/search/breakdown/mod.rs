@@ -1,7 +1,9 @@
 //! What a search's traces have in common, from a sample of them. See journal/breakdown.md.
 
 mod contrast;
+mod dialled;
 mod lineage;
+mod picked;
 mod sample;
 mod values;
 
@@ -13,16 +15,15 @@ use axum::Json;
 use axum::extract::State;
 use backtrail_model::{Category, Text};
 use contrast::Having;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde_json::{Value, json};
 pub(super) use values::cause_has;
-use values::{Held, Values};
+use values::{Held, Place, Values};
 
 use super::conditions::{take_bounds, take_terms};
 use super::{Bounds, Terms, limit};
 use crate::error::Failure;
 use crate::json::time_ns;
-use crate::keep::FILTERED;
 use crate::params::Params;
 use crate::reader::Opened;
 use crate::{Api, Unavailable};
@@ -49,9 +50,18 @@ pub(crate) async fn breakdown(api: State<Api>, mut params: Params) -> Result<Jso
     let (bounds, terms, limit) = (take_bounds(&mut params)?, take_terms(&mut params)?, limit(&mut params)?);
     let by = params.text("by")?;
     params.finish()?;
+    api.with_asides((&bounds, &terms), true, describe(&api, (&bounds, &terms), by, limit)).await.map(Json)
+}
+
+async fn describe(
+    api: &Api,
+    search @ (bounds, terms): (&Bounds, &Terms),
+    by: Option<String>,
+    limit: usize,
+) -> Result<Value, Failure> {
     let (_admission, began) = (api.scheduler.admit().await?, Instant::now());
     let size = if by.is_some() { COUNTED } else { COMPARED };
-    let (mut sample, search) = (api.draw(&bounds, &terms, size, began + DRAWING_TIME).await?, (&bounds, &terms));
+    let mut sample = api.draw(bounds, terms, size, began + DRAWING_TIME).await?;
     let (mut answer, requests): (Value, Vec<Request>) = if let Some(key) = by {
         let describe =
             |opened: Opened| async move { Ok((values::counted_under(&opened, &key).await?, Request::of(&opened))) };
@@ -63,7 +73,7 @@ pub(crate) async fn breakdown(api: State<Api>, mut params: Params) -> Result<Jso
             |opened: Opened| async move { Ok((values::of_cause(&opened, None).await?, Request::of(&opened))) };
         let read = api.read_sample(&mut sample, search, reading_until(began + COMPARED_BY[0]), describe).await;
         let (flagged, requests): (Vec<_>, Vec<_>) = read.into_iter().unzip();
-        let usual = api.usual(&flagged, &requests, &bounds, began + COMPARED_BY[1]).await?;
+        let usual = api.usual(&flagged, &requests, bounds, began + COMPARED_BY[1]).await?;
         let (distinctive, compared) = contrast::distinctive(&flagged, &usual);
         let answer = json!({
             "distinctive": distinctive[..distinctive.len().min(limit)], "distinct": distinctive.len(),
@@ -76,7 +86,7 @@ pub(crate) async fn breakdown(api: State<Api>, mut params: Params) -> Result<Jso
     answer["searched_back_to"] = json!(sample.searched_back_to_unix_ns.map(time_ns));
     (answer["unreachable_shards"], answer["maybe_lost_shards"]) =
         (sample.unreachable.to_json(), json!(sample.maybe_lost));
-    Ok(Json(answer))
+    Ok(answer)
 }
 
 /// What a breakdown needs of a trace's headline.
@@ -128,7 +138,7 @@ fn slow_from_ns(requests: &[Request]) -> HashMap<(Text, Text), u64> {
 impl Api {
     /// Usual requests of the operations that these causes lie in.
     ///
-    /// Only an unfiltered baseline is usual: any other trace shares whatever it was kept for. Nor is a request that is as
+    /// Only a baseline that [stands for](picked::stands_for) the place is usual: any other trace shares whatever it was kept for. Nor is a request that is as
     /// slow as the flagged ones, which a threshold that has risen lets into a baseline.
     async fn usual(
         &self,
@@ -141,16 +151,19 @@ impl Api {
         if places.is_empty() {
             return Ok(Vec::new());
         }
-        let (wanted, terms) = (Arc::new((places, slow_from_ns(requests))), Terms { service, ..Terms::default() });
+        let entries = HashSet::from_iter(requests.iter().map(|request| request.entry.clone()));
+        let wanted = Arc::new((places, entries, slow_from_ns(requests)));
+        let terms = Terms { service, ..Terms::default() };
         let active_unix_ns = bounds.active_unix_ns.start().saturating_sub(USUAL_LEAD_NS)..=u64::MAX;
         let bounds = Bounds { active_unix_ns, class: Some(Category::Baseline), ..Bounds::default() };
         let mut sample = self.draw_newest(&bounds, &terms, COMPARED, Instant::now() + DRAWING_TIME).await?;
         let describe = |opened: Opened| async move {
-            let ((places, slow_from_ns), request) = (&*wanted, Request::of(&opened));
+            let ((places, entries, slow_from_ns), request) = (&*wanted, Request::of(&opened));
+            let (triggers, entry) = (&opened.evidence.triggers, entries.get(&request.entry));
+            let is_fair = |place: &&Place| triggers.iter().any(|it| picked::stands_for(&it.cause, place, entry));
             match slow_from_ns.get(&request.entry) {
-                _ if opened.evidence.triggers.iter().all(|it| it.cause.rule.ends_with(FILTERED)) => Ok(Vec::new()),
                 Some(&slow_ns) if request.took_ns >= slow_ns => Ok(Vec::new()),
-                _ => values::at_places(&opened, places.clone()).await,
+                _ => values::at_places(&opened, places.iter().filter(is_fair).cloned().collect()).await,
             }
         };
         let found = self.read_sample(&mut sample, (&bounds, &terms), reading_until(deadline), describe).await;

@@ -4,6 +4,7 @@
 use std::collections::{BTreeSet, BinaryHeap};
 use std::time::Instant;
 
+use backtrail_model::Category;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
@@ -37,7 +38,11 @@ impl View {
         allowance: &Allowance,
     ) -> Result<Drawn, Unreadable> {
         let (mut lowest, mut candidates) = (BinaryHeap::<(u64, Candidate)>::new(), 0);
+        let wants_healthy = bounds.class.is_some() || bounds.kind.is_some();
         let take = |row: &Row| {
+            if !wants_healthy && matches!(row.outline.class, Category::Baseline | Category::Cleared) {
+                return true;
+            }
             let hash = row.trace.spread(SEED);
             candidates += 1;
             if lowest.len() < size {

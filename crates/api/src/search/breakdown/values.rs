@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use backtrail_model::attribute::field;
 use backtrail_model::proto::{SpanHead, repeated};
-use backtrail_model::{Basis, RootCause, Site, Text};
+use backtrail_model::{Basis, RootCause, Text};
 use backtrail_pack::term::{self, Term};
 use backtrail_pack::{Comparison, Outline};
 use backtrail_rules::has_failed;
 use foldhash::HashSet;
 
+use super::dialled::unanswering;
 use super::lineage::{Span, find};
 use crate::Unavailable;
 use crate::reader::Opened;
@@ -23,7 +24,7 @@ const LONGEST_VALUE: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Place {
     pub service: Text,
-    name: Text,
+    pub name: Text,
     kind: u8,
 }
 
@@ -74,12 +75,13 @@ pub(super) async fn of_cause(opened: &Opened, only: Option<&str>) -> Result<Valu
 
 /// The values under which a count by this key has the trace.
 pub(super) async fn counted_under(opened: &Opened, key: &str) -> Result<Option<Held>, Unavailable> {
-    let Site { host, service, operation, .. } =
-        Outline::cause(&opened.evidence.headline, &opened.evidence.triggers, &opened.evidence.gaps).site;
+    let RootCause { basis, site, .. } =
+        Outline::cause(&opened.evidence.headline, &opened.evidence.triggers, &opened.evidence.gaps);
     let name = match key {
-        "host" => host,
-        "service" => service,
-        "operation" => operation,
+        "host" if site.host.is_empty() && basis == Basis::Missing => unanswering(opened, &site).await?,
+        "host" => site.host,
+        "service" => site.service,
+        "operation" => site.operation,
         _ => return Ok(of_cause(opened, Some(&shortened(key.as_bytes()))).await?.by_key.into_values().next()),
     };
     Ok((!name.is_empty()).then(|| Held { texts: vec![name], resource_of: None }))
@@ -112,7 +114,7 @@ fn place_of(span: &Span, head: &SpanHead<'_>) -> Place {
 }
 
 impl Values {
-    fn of(span: &Span, head: &SpanHead<'_>, only: Option<&str>) -> Self {
+    pub fn of(span: &Span, head: &SpanHead<'_>, only: Option<&str>) -> Self {
         let mut values = Self { place: place_of(span, head), by_key: BTreeMap::new() };
         values.inherit(span, only);
         values
