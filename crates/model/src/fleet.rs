@@ -69,7 +69,7 @@ pub struct RosterEntry {
 }
 
 impl RosterEntry {
-    /// The name of the entry that stands for the silent hosts that a coordinator is not told of one by one.
+    /// The name of the entry that stands for the expected hosts that a coordinator is not told of one by one.
     pub const OTHERS: &str = "(other silent hosts)";
     /// The name of the entry that stands for the hosts that left long ago. It is dated by the last of them.
     pub const LEFT: &str = "(hosts that left)";

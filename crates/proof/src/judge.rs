@@ -91,9 +91,14 @@ impl Case<'_> {
         stock_hosts.dedup();
         open.extend(stock_hosts.into_iter().map(Obligation::Counts));
 
-        let evicting = leads.filter(|lead| lead.may_have_evicted).map(Lead::host);
-        let search = self.search_strangers(&shape, (since, new_hosts), evicting, only_edges_are_open, &mut open);
-        open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
+        let evicting = leads.clone().filter(|lead| lead.may_have_evicted).map(Lead::host);
+        let mut search = self.search_strangers(&shape, (since, new_hosts), evicting, only_edges_are_open, &mut open);
+        let is_outdated = search.until < self.changed_at;
+        open.extend(is_outdated.then_some(Obligation::RollCall));
+        // An answer that claims what its host may forget is no "no". Until a piece or a later answer has settled the claim, the
+        // search counts that host as unheard, so its next answer must vouch for the whole request.
+        let may_forget = leads.filter(|lead| lead.may_forget && !lead.has_evicted() && !lead.may_have_evicted);
+        search.count_as_unheard(may_forget.filter(|lead| lead.unread().is_some() || is_outdated).map(Lead::host));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
         Verdict { open, search: Some(search), since: Some(since) }

@@ -14,11 +14,14 @@ pub struct Lead {
     /// It has evicted the trace since a revision took its piece, and a later visit may have gone with that.
     #[serde(skip)]
     pub(crate) may_have_evicted: bool,
+    /// It has claimed records that no pin keeps, so it may forget them before it is asked.
+    #[serde(skip)]
+    pub(crate) may_forget: bool,
 }
 
 impl Lead {
     pub fn new(host: HostId) -> Self {
-        Self { host, named: [None; 4], unread: None, has_evicted: false, may_have_evicted: false }
+        Self { host, named: [None; 4], unread: None, has_evicted: false, may_have_evicted: false, may_forget: false }
     }
 
     /// A trail or a trigger says that this pool served the request.
@@ -31,6 +34,12 @@ impl Lead {
     /// This pool says that it holds records which it has not sent.
     pub fn claim(&mut self, epoch_tag: u32) {
         self.unread.get_or_insert(epoch_tag);
+    }
+
+    /// As [`Self::claim`], from a pool that has only the trace's fingerprint left, and so cannot pin it.
+    pub fn claim_unpinned(&mut self, epoch_tag: u32) {
+        self.claim(epoch_tag);
+        self.may_forget = true;
     }
 
     /// This pool has sent all that it holds. A new pool's empty piece does not answer for an old pool's claim.

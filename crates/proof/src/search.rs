@@ -73,6 +73,14 @@ impl Search {
         self.doubts.dedup();
     }
 
+    pub(crate) fn count_as_unheard(&mut self, hosts: impl Iterator<Item = HostId>) {
+        for doubt in hosts.map(|host| (host, Doubt::Unreachable)) {
+            if let Err(place) = self.doubts.binary_search(&doubt) {
+                self.doubts.insert(place, doubt);
+            }
+        }
+    }
+
     /// Extends the search to the moment of a later roll call.
     pub(crate) fn extend(&mut self, roll: &RollCall) {
         self.doubts.extend(roll.unable(self.since, self.until));

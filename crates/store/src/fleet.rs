@@ -51,8 +51,10 @@ pub use self::thresholds::Thresholds;
 
 /// A host that has left or been removed is forgotten after this long. One that is only silent may still be serving.
 const FORGET_MS: u64 = 7 * 24 * 3_600_000;
-/// Each expired host costs every roll call and every open trace a little, so one entry stands for any beyond these.
-const MOST_EXPIRED_LISTED: usize = 64;
+/// Each listed host costs every roll call and every open trace a little, and an inventory can name hosts that do not exist. So one
+/// entry stands for the expected hosts beyond the first number, and one for the excused hosts beyond the second.
+const MOST_EXPECTED_LISTED: usize = 1024;
+const MOST_EXCUSED_LISTED: usize = 64;
 /// A full roster makes room by forgetting departed hosts. Only live ones can keep a new host out.
 const MAX_HOSTS: usize = 100_000;
 /// Coordinators are told of a departed host by name for this long. Quiet hosts hold its traces for longer, so one entry

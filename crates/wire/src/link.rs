@@ -151,6 +151,26 @@ pub struct Hello {
     pub copy_ends_at_ms: Option<u64>,
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub lineage: Lineage,
+    /// From this agent's first [`ToAgent::Welcome`] until it first knew that the store had its pool, or else until now.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub unlisted_ms: Option<std::ops::Range<u64>>,
+    /// What it keeps by [`ToAgent::Newcomer`]. An agent that gives `None` does not know that message.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub newcomers: Option<Vec<HostInfo>>,
+}
+
+/// News of a host that has joined while the store was away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Newcomer {
+    /// The agent tells each new link of this registration.
+    Keep(Box<HostInfo>),
+    /// The store has the host, or it has left.
+    Forget(backtrail_model::HostId),
+}
+
+impl Newcomer {
+    /// By one agent.
+    pub const MOST_KEPT: usize = 1024;
 }
 
 /// What a host knows of its pools before the present one, which no coordinator need have heard of.
@@ -457,7 +477,8 @@ pub enum ToAgent {
     HeardOf {
         transaction: u64,
     },
-    /// The store has had this [`HostStatus::sequence`] from this pool. An agent that never sent it is a restored snapshot too.
+    /// The store has this pool, and has had this [`HostStatus::sequence`] from it, or none if it is zero. An agent that never sent
+    /// it is a restored snapshot too.
     /// It comes before the `Welcome`, or else as soon as the roster has been read.
     Reported {
         sequence: u64,
@@ -493,6 +514,8 @@ pub enum ToAgent {
     /// What the coordinator knows of the store, signed. The agent keeps it unread, for coordinators that start later.
     #[serde(serialize_with = "backtrail_model::version::Since::<11>::variant")]
     Memo(Bytes),
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Newcomer(Newcomer),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

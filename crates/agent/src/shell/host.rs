@@ -203,7 +203,10 @@ impl Host {
             Event::Message(ToAgent::HeardOf { transaction }) => {
                 self.is_rewound |= transaction > self.told.at_most(id);
             }
-            Event::Message(ToAgent::Reported { sequence }) => self.is_rewound |= !self.told.may_have_sent(sequence),
+            Event::Message(ToAgent::Reported { sequence }) => {
+                self.is_rewound |= !self.told.may_have_sent(sequence);
+                self.agent.note_listed(now);
+            }
             Event::Message(message) => {
                 if matches!(message, ToAgent::Pong | ToAgent::Ping) {
                     self.tell_progress(id);

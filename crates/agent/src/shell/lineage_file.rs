@@ -13,7 +13,12 @@ use backtrail_wire::link::Lineage;
 
 use crate::Config;
 
-pub struct LineageFile(PathBuf);
+/// It holds two epochs: the present pool's and the lost one's. Zero stands for none, and the present one's twice for an unknown past.
+pub struct LineageFile {
+    path: PathBuf,
+    /// It lies in the pool's own folder and is lost with that, so its absence shows nothing.
+    is_beside_pool: bool,
+}
 
 /// The host's file in a folder that outlasts the pool, if there is one. Each name has its own, so a machine that is cloned from a
 /// used image inherits nothing.
@@ -24,7 +29,8 @@ pub fn lasting_path(config: &Config, prefix: &str, name: &str) -> PathBuf {
 
 impl LineageFile {
     pub fn of(config: &Config, name: &str) -> Self {
-        Self(lasting_path(config, "lineage", name))
+        let path = lasting_path(config, "lineage", name);
+        Self { is_beside_pool: path.starts_with(&config.data_dir), path }
     }
 
     /// Call it before the pool takes any record.
@@ -36,39 +42,60 @@ impl LineageFile {
     }
 
     fn try_note_pool(&self, epoch: Epoch) -> anyhow::Result<Lineage> {
-        let [present, mut lost] = self.read()?;
+        let noted = self.read()?;
+        let [present, mut lost] = noted.unwrap_or_default();
         if present != epoch {
-            lost = present;
-            write_private(&self.0, &format!("{} {}", epoch.0, lost.0))?;
-            self.0.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())?;
+            lost = if noted.is_none() && self.is_beside_pool { epoch } else { present };
+            write_private(&self.path, &format!("{} {}", epoch.0, lost.0))?;
+            self.path.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())?;
         }
-        Ok(if lost == Epoch::default() { Lineage::Unbroken } else { Lineage::Lost(lost) })
+        Ok(match lost {
+            Epoch(0) => Lineage::Unbroken,
+            _ if lost == epoch => Lineage::Unknown,
+            _ => Lineage::Lost(lost),
+        })
     }
 
-    fn read(&self) -> anyhow::Result<[Epoch; 2]> {
-        let text = match std::fs::read_to_string(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
+    fn read(&self) -> anyhow::Result<Option<[Epoch; 2]>> {
+        let text = match std::fs::read_to_string(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
         let epochs = text.split_once(' ').and_then(|(present, lost)| Some([present.parse().ok()?, lost.parse().ok()?]));
-        Ok(epochs.with_context(|| format!("{} is damaged: remove it", self.0.display()))?.map(Epoch))
+        Ok(Some(epochs.with_context(|| format!("{} is damaged: remove it", self.path.display()))?.map(Epoch)))
     }
 
     /// A goodbye accounts for all that the pool held, so its end is no loss.
     pub fn note_goodbye(&self) {
-        std::fs::remove_file(&self.0).ok();
+        if self.is_beside_pool {
+            write_private(&self.path, "0 0").ok();
+        } else {
+            std::fs::remove_file(&self.path).ok();
+        }
     }
 }
 
 #[test]
 fn a_pool_knows_of_the_one_before_it_unless_that_said_goodbye() {
     let folder = tempfile::tempdir().unwrap();
-    let file = LineageFile(folder.path().join("lineage"));
+    let file = LineageFile { path: folder.path().join("lineage"), is_beside_pool: false };
     let found = [1, 1, 2, 2].map(|epoch| file.note_pool(Epoch(epoch)));
     assert_eq!(found, [Lineage::Unbroken, Lineage::Unbroken, Lineage::Lost(Epoch(1)), Lineage::Lost(Epoch(1))]);
     file.note_goodbye();
     assert_eq!(file.note_pool(Epoch(3)), Lineage::Unbroken);
-    assert_eq!(LineageFile(file.0.join("unwritable")).note_pool(Epoch(4)), Lineage::Unknown);
-    std::fs::write(&file.0, "damage").unwrap();
+    assert_eq!(LineageFile { path: file.path.join("unwritable"), ..file }.note_pool(Epoch(4)), Lineage::Unknown);
+    std::fs::write(&file.path, "damage").unwrap();
+    assert_eq!(file.note_pool(Epoch(4)), Lineage::Unknown);
+}
+
+#[test]
+fn a_file_that_is_lost_with_the_pool_rules_out_no_earlier_pool() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = LineageFile { path: folder.path().join("lineage"), is_beside_pool: true };
+    let found = [1, 1, 2].map(|epoch| file.note_pool(Epoch(epoch)));
+    assert_eq!(found, [Lineage::Unknown, Lineage::Unknown, Lineage::Lost(Epoch(1))]);
+    file.note_goodbye();
+    assert_eq!(file.note_pool(Epoch(3)), Lineage::Unbroken);
+    std::fs::remove_file(&file.path).unwrap();
     assert_eq!(file.note_pool(Epoch(4)), Lineage::Unknown);
 }

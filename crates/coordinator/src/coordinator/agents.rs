@@ -60,9 +60,14 @@ impl Coordinator {
         let mut host = read.link.and_then(|link| self.links.host(link));
         for message in messages {
             match (message, read.link, host) {
-                (ToCoordinator::Hello(hello), Some(link), _) => {
+                (ToCoordinator::Hello(mut hello), Some(link), _) => {
                     let Common { settings, fleet, rounds, now, .. } = &mut self.common;
+                    let kept = hello.newcomers.as_mut().map(std::mem::take).unwrap_or_default();
                     let new = self.links.hello(link, *hello, settings.cluster_key, (fleet, rounds), *now);
+                    if let Some(keeper) = new.filter(|_| !kept.is_empty()) {
+                        self.newcomers.hand_in(keeper, kept, fleet);
+                        self.newcomers.adopt(fleet, rounds, *now);
+                    }
                     new.into_iter().for_each(|new| self.greet(new));
                     host = self.links.host(link);
                 }

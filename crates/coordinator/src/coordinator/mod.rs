@@ -71,6 +71,7 @@ pub struct Coordinator {
     merger: Merger,
     names: Names,
     memos: memos::Memos,
+    newcomers: crate::fleet::Newcomers,
     answers: Option<inquiries::AnswerSink>,
     to_store: Vec<StoreRequest>,
     /// With the parts' figures as they were after their last turn.
@@ -91,6 +92,7 @@ impl Coordinator {
             merger: Merger::new(settings.merger, settings.sealer),
             names: Names::default(),
             memos: Default::default(),
+            newcomers: Default::default(),
             answers: None,
             limit: Limit::new(settings.memory),
             common: Common { rounds: Rounds::new(&settings), settings, ..Common::default() },
@@ -249,6 +251,7 @@ impl Coordinator {
                 self.entries.expect(&roster, fleet, *now);
             }
             fleet.load_roster(version, roster, *now);
+            self.newcomers.adopt(fleet, rounds, *now);
         }
         if fleet.stalled_at.take_if(|stalled_at| self.report.sent_at() >= *stalled_at).is_some() {
             rounds.catch_up_all(fleet, *now);

@@ -75,6 +75,7 @@ impl Coordinator {
         fleet.set_congestion(self.limit.is_near_target(), weight, *now);
         fleet.date_founding(*now);
         self.entries.tick(fleet, *now);
+        self.newcomers.review(fleet, *now);
         rounds.trim(fleet, *now);
         rounds.review_pace(fleet, settings, self.stats.settling, *now);
         rounds.review_notes(fleet, settings, &self.tier, *now);

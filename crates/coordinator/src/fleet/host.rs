@@ -173,6 +173,12 @@ pub(crate) struct Host {
     pub(super) down_since: Instant,
     /// When this coordinator first knew of it.
     pub(super) admitted_at: Instant,
+    /// As in its `Hello`.
+    pub(super) unlisted_ms: Option<std::ops::Range<u64>>,
+    /// The watches that ended before it was admitted have been [dealt with](super::latecomers).
+    pub(super) is_met: bool,
+    /// Its agent can be a [keeper](super::newcomers).
+    pub(super) keeps_newcomers: bool,
     pub clock: RemoteClock,
     pub(super) pool_made_at_ms: u64,
     /// When this coordinator first heard of a pool with that date, which the pool is therefore older than.
@@ -293,10 +299,9 @@ impl Host {
         self.pongs_wanted = self.pongs_wanted.saturating_sub(1);
     }
 
-    /// Tells a pool of the host which of its reports the store has, if any.
+    /// Tells a pool of the host that the store has it, and which of its reports.
     pub(super) fn last_report(&self, epoch: Epoch) -> Option<ToAgent> {
-        let is_stored = self.stored_epoch == Some(epoch) && self.stored_sequence > 0;
-        is_stored.then_some(ToAgent::Reported { sequence: self.stored_sequence })
+        (self.stored_epoch == Some(epoch)).then_some(ToAgent::Reported { sequence: self.stored_sequence })
     }
 
     /// Whether the store has yet to take the pool that is on the link, and would drop its reports.

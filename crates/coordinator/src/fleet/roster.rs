@@ -47,6 +47,7 @@ impl Fleet {
     pub(super) fn hello(&mut self, index: HostIndex, hello: Hello, now: Instant) {
         let Hello { info, pool_made_at_ms, horizon_ms, stock_services, copy_ends_at_ms, lineage, .. } = hello;
         let host = &mut self[index];
+        (host.unlisted_ms, host.keeps_newcomers) = (hello.unlisted_ms, hello.newcomers.is_some());
         host.is_registered &= host.info == info && host.departure.is_none();
         let has_said_goodbye = host.departure.take().is_some_and(|departure| departure.is_orderly);
         let after_goodbye =
@@ -107,7 +108,10 @@ impl Fleet {
         for host in self.hosts.iter_mut().filter(|host| host.id != HostId::API && !listed.contains(&host.id)) {
             host.is_listed_as_left = false;
             let was_listed = std::mem::take(&mut host.is_registered);
-            if host.link.is_none() && !host.has_left_unregistered() && (was_listed || now - host.down_since > HORIZON) {
+            // The sync that brought this roster may be older than the host's join.
+            let awaits_store = host.has_left_unregistered()
+                || (host.stored_epoch.is_none() && host.departure.is_none() && host.info.epoch != Epoch::default());
+            if host.link.is_none() && !awaits_store && (was_listed || now - host.down_since > HORIZON) {
                 let departure = host.departure.get_or_insert(Departure { at: now, ..Departure::default() });
                 departure.at = departure.at.min(now);
                 host.is_forgotten = true;
@@ -225,7 +229,7 @@ impl Fleet {
         }
     }
 
-    fn describe(&mut self, index: HostIndex, info: HostInfo) {
+    pub(super) fn describe(&mut self, index: HostIndex, info: HostInfo) {
         let host = &mut self.hosts[index as usize];
         self.has_changed |= host.info != info;
         host.lost_epochs.retain(|&epoch| epoch != info.epoch);

@@ -16,6 +16,7 @@ use backtrail_wire::link::{Cursor, HOLD_MS, Pace, RollAnswer, RollCall, ToAgent}
 
 use super::closing::{Alert, Standing};
 use super::host::SentRound;
+use super::latecomers::DroppedRounds;
 use super::narrowing::Scope;
 use super::repeats::RecentRounds;
 use super::unkept::TIME_TO_ANSWER;
@@ -74,6 +75,8 @@ pub(crate) struct Hit {
     pub ticket: Ticket,
     /// The pool was told that a revision has all that it holds.
     pub is_stored: bool,
+    /// The pool could not pin the trace, and may forget it.
+    pub is_unpinned: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -183,6 +186,7 @@ pub(crate) struct Rounds {
     pub notebook: Private<Notebook>,
     /// Hosts are asked for the notes of some slot.
     pub(super) is_following: bool,
+    pub(super) dropped: Private<DroppedRounds>,
     recent: Private<RecentRounds>,
     filling: Private<Vec<Entrant>>,
     unasked: Private<Option<Unasked>>,
@@ -351,6 +355,7 @@ impl Rounds {
         for host in fleet.hosts.iter_mut().filter(|host| host.duty() != host.watching.duty) {
             self.review_duty(host);
         }
+        self.meet_latecomers(fleet, now);
         self.end_watches(fleet, now);
         self.look_again(fleet, now);
         if self.awaits_late_work(fleet, now) {
@@ -370,6 +375,7 @@ impl Rounds {
             && (self.bytes > MOST_LOGGED_BYTES || self.first < needed_from)
         {
             self.bytes -= round.bytes();
+            self.dropped.add(self.first, round.asked_at);
             if needed_from <= self.first {
                 self.give_up_before(self.first + 1, fleet, now);
             }
@@ -462,7 +468,8 @@ impl Rounds {
                 let asked = batches.flat_map(Fingerprints::to_vec).zip(&*tickets);
                 let hits = asked.filter(|&(fingerprint, _)| goodbye.lists(fingerprint));
                 let epoch_tag = host.info.epoch.tag();
-                self.hits.extend(hits.map(|(_, &ticket)| Hit { host: index, epoch_tag, ticket, is_stored: false }));
+                let hit = |ticket| Hit { host: index, epoch_tag, ticket, is_stored: false, is_unpinned: true };
+                self.hits.extend(hits.map(|(_, &ticket)| hit(ticket)));
             }
             tally.hear(host.id, host.answer_in_absence(departure, tally.asked_at()));
         }
@@ -487,9 +494,12 @@ impl Rounds {
         self.note_watch(host, sent, answer, now);
         if let Some(round) = answer.round.checked_sub(self.first).and_then(|place| self.log.get_mut(place as usize)) {
             let (epoch_tag, is_look) = (host.info.epoch.tag(), sent.look_since.is_some());
+            let unpinned = BTreeSet::from_iter(&answer.evicted);
             for (places, is_stored) in [(&hits, false), (&answer.stored, true)] {
-                let tickets = places.iter().filter_map(|&place| round.tickets.get(round.place(place, is_look)));
-                self.hits.extend(tickets.map(|&ticket| Hit { host: index, epoch_tag, ticket, is_stored }));
+                self.hits.extend(places.iter().filter_map(|place| {
+                    let ticket = *round.tickets.get(round.place(*place, is_look))?;
+                    Some(Hit { host: index, epoch_tag, ticket, is_stored, is_unpinned: unpinned.contains(place) })
+                }));
             }
             let evicted = answer.evicted.iter().filter(|_| round.is_settled);
             self.evicted.extend(evicted.filter_map(|&place| *round.traces.get(round.place(place, is_look))?));

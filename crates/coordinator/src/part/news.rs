@@ -18,7 +18,7 @@ impl Turn<'_> {
         // A link that has been replaced loses its last messages, as any link may. But its answer to a roll call may have
         // been counted, and that vouched for this piece.
         if sender.is_replaced(&self.shared.fleet) {
-            return self.handle_hit(Hit { host, epoch_tag, ticket, is_stored: false });
+            return self.handle_hit(Hit { host, epoch_tag, ticket, is_stored: false, is_unpinned: false });
         }
         if self.table.live(ticket).is_some_and(|found| found.add_piece(host, piece, delivered, &mut self.shared)) {
             self.table.touch_live(ticket);
@@ -37,11 +37,11 @@ impl Turn<'_> {
         is_early
     }
 
-    pub(super) fn handle_hit(&mut self, Hit { host, epoch_tag, ticket, is_stored }: Hit) {
+    pub(super) fn handle_hit(&mut self, Hit { host, epoch_tag, ticket, is_stored, is_unpinned }: Hit) {
         let Some(collection) = self.table.touch(ticket) else { return };
         // A host's word that its piece is stored counts only if the store's revision has that host.
         if !(is_stored && collection.has_stored_piece_of(self.shared.fleet[host].id)) {
-            collection.hit(host, epoch_tag, &mut self.shared);
+            collection.hit(host, epoch_tag, is_unpinned, &mut self.shared);
         }
     }
 }

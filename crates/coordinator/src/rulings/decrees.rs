@@ -1,6 +1,7 @@
 //! Gathering rulings into decrees for the store.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::ruling::{Change, Decree, HostSum, Ruling};
@@ -35,6 +36,8 @@ pub(super) struct Draft {
 pub(super) struct Decrees {
     /// For the next decree: each subject's batches, with their exceptions.
     drafts: BTreeMap<Arc<Subject>, BTreeMap<u64, Arc<[TraceId]>>>,
+    /// Likewise, rulings that are whole already.
+    runs: Vec<Ruling>,
     oldest_asked_at: Option<Instant>,
     /// The traces that it gives the doubt of a host that is gone. A revisit before its commit would not see that doubt.
     gone: BTreeMap<HostId, Vec<TraceId>>,
@@ -54,13 +57,21 @@ impl Decrees {
         }
     }
 
+    pub(super) fn add_run(&mut self, subject: &Subject, batches: Range<u64>, asked_at: Instant) {
+        for first in batches.clone().step_by(Ruling::MOST_BATCHES as usize) {
+            let last = batches.end.min(first + Ruling::MOST_BATCHES) - 1;
+            self.runs.push(subject.on(&[(first, Arc::default()), (last, Arc::default())]));
+        }
+        self.oldest_asked_at = Some(self.oldest_asked_at.map_or(asked_at, |at| at.min(asked_at)));
+    }
+
     /// Everything that has been added goes into one decree, since a lift may need the doubt that takes its place.
     pub(super) fn take_due(&mut self, author: u64, clock: RemoteClock, now: Instant) -> Option<Arc<Decree>> {
         let oldest_asked_at = self.oldest_asked_at.take_if(|_| now >= self.next_at)?;
         self.serial += 1;
         self.unacknowledged.insert(self.serial, std::mem::take(&mut self.gone));
         self.next_at = now + INTERVAL * self.unacknowledged.len().min(MOST_INTERVALS) as i64;
-        let mut rulings = Vec::new();
+        let mut rulings = std::mem::take(&mut self.runs);
         for (subject, batches) in std::mem::take(&mut self.drafts) {
             let batches: Vec<_> = batches.into_iter().collect();
             let runs = batches.chunk_by(|(one, _), (next, _)| one + 1 == *next);
@@ -77,7 +88,7 @@ impl Decrees {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.drafts.is_empty() && self.unacknowledged.is_empty()
+        self.drafts.is_empty() && self.runs.is_empty() && self.unacknowledged.is_empty()
     }
 }
 

@@ -17,6 +17,7 @@ mod silences;
 mod unfiled;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::ruling::{Change, Decree};
@@ -73,6 +74,8 @@ pub(crate) struct Rulings {
     sealer: u64,
     /// With the traces to judge again if a host that is gone comes back. They wait for the next [`Self::tick`].
     doubts: Vec<(Batch, Loss, Vec<TraceId>)>,
+    /// The same for runs of its own batches that have left the log, each with the time of its first.
+    runs: Vec<(Range<u64>, Instant, Loss)>,
     silences: Silences,
     /// What has been ruled on each of its own batches. A seal that commits later needs it all again.
     standing: BTreeMap<u64, Vec<Draft>>,
@@ -93,6 +96,11 @@ impl Rulings {
         let is_gone = matches!(loss.lost, Lost::Host | Lost::Goodbye | Lost::Contact);
         let traces = if is_gone { traces.collect() } else { Vec::new() };
         self.doubts.push((batch, loss.clone(), traces));
+    }
+
+    /// Adds the loss to each seal of these batches, whose traces are no longer known here.
+    pub(crate) fn doubt_run(&mut self, batches: Range<u64>, asked_at: Instant, loss: Loss) {
+        self.runs.push((batches, asked_at, loss));
     }
 
     pub(crate) fn note_sent(&mut self, silent: Silent) {
@@ -142,6 +150,10 @@ impl Rulings {
             let subject = Subject { sealer: batch.sealer, silent: None, change: loss.change(clock, now) }.into();
             self.rule(Draft { subject, batch, except: Arc::default() }, &traces);
         }
+        for (batches, asked_at, loss) in self.runs.drain(..) {
+            let subject = Subject { sealer: self.sealer, silent: None, change: loss.change(clock, now) };
+            self.decrees.add_run(&subject, batches, asked_at);
+        }
         for draft in self.silences.settle(fleet, first_batch, &|loss| loss.change(clock, now), &mut self.unsettled) {
             self.rule(draft, &[]);
         }
@@ -168,7 +180,7 @@ impl Rulings {
 
     /// Whether the store has every doubt that it knows of.
     pub(crate) fn is_idle(&self) -> bool {
-        self.doubts.is_empty() && self.overtaken.is_empty() && self.decrees.is_idle()
+        self.doubts.is_empty() && self.runs.is_empty() && self.overtaken.is_empty() && self.decrees.is_idle()
     }
 }
 

@@ -280,7 +280,7 @@ impl Collection {
         let hosts = base.into_iter().flat_map(|base| &base.hosts).filter_map(|&id| fleet.find(id));
         let unasked: Vec<HostIndex> = hosts.filter(is_unasked).collect();
         for &index in &unasked {
-            self.hit(index, fleet[index].info.epoch.tag(), shared);
+            self.hit(index, fleet[index].info.epoch.tag(), false, shared);
         }
         !unasked.is_empty()
     }

@@ -81,11 +81,15 @@ impl Collection {
     }
 
     /// A pool says at a roll call that it holds records which it has not sent.
-    pub(crate) fn hit(&mut self, index: HostIndex, epoch_tag: u32, shared: &mut Shared) {
+    pub(crate) fn hit(&mut self, index: HostIndex, epoch_tag: u32, is_unpinned: bool, shared: &mut Shared) {
         let fleet = &shared.common().fleet;
         self.renew_last_call(shared.common());
         let stream = self.stream(index, shared);
-        stream.lead.claim(epoch_tag);
+        if is_unpinned {
+            stream.lead.claim_unpinned(epoch_tag)
+        } else {
+            stream.lead.claim(epoch_tag)
+        }
         stream.make_due();
         stream.is_wanted = true;
         if !(stream.is_subscribed(fleet) && stream.asks_open() > 0) {

@@ -21,6 +21,7 @@ mod limits;
 mod losses;
 mod lost_entries;
 mod notes;
+mod own_word;
 mod patience;
 mod pools;
 mod races;

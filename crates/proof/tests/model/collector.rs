@@ -31,6 +31,7 @@ pub enum Input {
         host: usize,
         losses: Losses,
         is_hit: bool,
+        is_unpinned: bool,
         has_nothing_new: bool,
     },
     /// A host has forgotten a trace that it noted, and whose last record was of this time.
@@ -133,9 +134,12 @@ impl Collector {
                 let roster = (0..HOSTS - usize::from(bug == Some(Bug::RosterLacksAHost))).map(host_id);
                 (self.roll, self.now) = (Some(RollCall::new(at, roster)), at + Micros(1));
             }
-            Input::Answer { host, losses, is_hit, has_nothing_new } => {
+            Input::Answer { host, losses, is_hit, is_unpinned, has_nothing_new } => {
                 if is_hit && bug != Some(Bug::AnswerHidesRecords) {
-                    self.leads[host].claim(losses.epoch.into());
+                    match is_unpinned && bug != Some(Bug::EvictedClaimCountsAsPin) {
+                        true => self.leads[host].claim_unpinned(losses.epoch.into()),
+                        false => self.leads[host].claim(losses.epoch.into()),
+                    }
                 }
                 let told =
                     |at: Option<u8>, hidden_by| at.filter(|_| bug != Some(hidden_by)).map(|at| Instant(at.into()));
@@ -211,6 +215,10 @@ impl Collector {
 
     fn take_piece(&mut self, host: usize, piece: Piece, pool_losses: PoolLosses, request: &Request, bug: Option<Bug>) {
         let (lead, weight) = (&mut self.leads[host], self.facts.weight());
+        // Only a later roll call shows whether a host whose claim comes to nothing has forgotten the trace.
+        if lead.unread().is_some() && piece.records == 0 && !piece.has_evicted {
+            self.changed_at = self.now;
+        }
         match (piece.has_more && bug != Some(Bug::PieceHidesItsRest), bug) {
             (true, _) => lead.claim(piece.epoch.into()),
             (false, Some(Bug::NewPoolAnswersForOld)) => (0..=piece.epoch).for_each(|epoch| lead.read(epoch.into())),

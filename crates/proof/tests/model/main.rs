@@ -68,6 +68,7 @@ enum Bug {
     NoteCountsAsPin,
     NewLinkReplaysNothing,
     ForgottenNoteIsUntold,
+    EvictedClaimCountsAsPin,
 }
 
 /// No limit, and so no count that would tell equal states apart.
@@ -173,6 +174,7 @@ fn each_false_witness_is_caught() {
         (Bug::RouteIsFalse, "stock replica", ONE_REVISION),
         (Bug::RevisionDropsLeads, "retry", TWO_REVISIONS),
         (Bug::RevisionDropsDoubts, "retry", TWO_REVISIONS),
+        (Bug::EvictedClaimCountsAsPin, "retry", IN_TURN),
         (Bug::AlertIsLost, "redelivery", CLOSING),
         (Bug::NewLinkStaysCovered, "redelivery", CLOSING),
         (Bug::AlertingHostMayForget, "redelivery", CLOSING),

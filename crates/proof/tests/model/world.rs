@@ -252,10 +252,12 @@ impl World {
             host.note.was_hit |= has_alert;
         }
         let (losses, is_hit) = (host.losses, if is_covered || is_left_out { has_alert } else { host.has_news() });
-        host.is_pinned |= is_hit && !is_left_out;
+        // A host that has evicted all of a trace remembers only its hash, and cannot pin that.
+        let is_unpinned = is_hit && !is_covered && !is_left_out && host.held == 0;
+        host.is_pinned |= is_hit && !is_left_out && !is_unpinned;
         let has_nothing_new =
             is_covered && !host.note.has_failed && (!has_alert || self.bug == Some(Bug::AlertingHostMayForget));
-        self.tell(state, Input::Answer { host: index, losses, is_hit, has_nothing_new });
+        self.tell(state, Input::Answer { host: index, losses, is_hit, is_unpinned, has_nothing_new });
     }
 
     fn send(&mut self, state: &mut State, index: usize, records: Records) {

@@ -169,7 +169,7 @@ mod tests {
     use backtrail_wire::store::Sync;
 
     use super::*;
-    use crate::fleet::MOST_EXPIRED_LISTED;
+    use crate::fleet::{MOST_EXCUSED_LISTED, MOST_EXPECTED_LISTED};
 
     /// Syncs each second, and hears these hosts each time.
     fn run(fleet: &mut Fleet, seconds: u64, heard: &[&str]) {
@@ -294,7 +294,7 @@ mod tests {
         run(fleet, 12, &[]);
         name(fleet, &[]);
         let listed = fleet.roster();
-        assert_eq!(listed.len(), MOST_EXPIRED_LISTED + 1);
+        assert_eq!(listed.len(), MOST_EXCUSED_LISTED + 1);
         let date = |name: &str| listed.iter().find(|entry| entry.info.name == name).map(|entry| entry.departed_ms_ago);
         assert_eq!([date("last"), date(RosterEntry::LEFT)], [Some(0), Some(10_000)]);
     }
@@ -302,10 +302,10 @@ mod tests {
     #[test]
     fn a_roster_lists_a_bounded_number_of_expected_hosts() {
         let fleet = &mut Fleet::default();
-        fleet.declare(Declaration::Inventory((0..1000).map(|number| number.to_string().into()).collect()), 0);
+        fleet.declare(Declaration::Inventory((0..2000).map(|number| number.to_string().into()).collect()), 0);
         fleet.declare(Declaration::RosterInDoubt, 0);
         let listed = roster(fleet);
-        assert_eq!(listed.len(), MOST_EXPIRED_LISTED + 1);
+        assert_eq!(listed.len(), MOST_EXPECTED_LISTED + 1);
         assert!(
             [RosterEntry::OTHERS, RosterEntry::UNCONFIRMED].iter().all(|it| listed.contains(&format!("{it} in doubt")))
         );

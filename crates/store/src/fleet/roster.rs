@@ -1,10 +1,8 @@
 //! The roster as coordinators get it.
 
-use std::cmp::Reverse;
-
 use backtrail_model::{HostInfo, RosterEntry};
 
-use super::{DEPARTED_LISTED_MS, Fleet, Host, LONGEST_STEP_MS, MOST_EXPIRED_LISTED};
+use super::{DEPARTED_LISTED_MS, Fleet, Host, LONGEST_STEP_MS, MOST_EXCUSED_LISTED, MOST_EXPECTED_LISTED};
 
 impl Fleet {
     /// The hosts that can have a part in a trace that is still being collected.
@@ -26,19 +24,16 @@ impl Fleet {
             ..RosterEntry::default()
         };
         let known = self.hosts.iter().filter(|(id, _)| !self.inventory.speaks_for(**id)).map(|(_, host)| host);
-        let (mut expired, others): (Vec<&Host>, Vec<&Host>) = known.partition(|it| it.may_be_serving());
-        expired.sort_by_key(|host| Reverse(host.heard_clock_ms));
+        let (expired, others): (Vec<&Host>, Vec<&Host>) = known.partition(|it| it.may_be_serving());
         let (mut expected, mut excused) = (self.expected_entries(), self.excused_entries());
-        let mut declared = Vec::from_iter(expected.by_ref().take(MOST_EXPIRED_LISTED));
-        declared.extend(excused.by_ref().take(MOST_EXPIRED_LISTED));
+        let mut declared = Vec::from_iter(expected.by_ref().take(MOST_EXPECTED_LISTED));
+        declared.extend(excused.by_ref().take(MOST_EXCUSED_LISTED));
         let excused_ms_ago = excused.next().map(|entry| entry.departed_ms_ago).or(self.long_excused_ms_ago());
-        let unlisted = (expired.len() > MOST_EXPIRED_LISTED || expected.next().is_some())
-            .then(|| RosterEntry { may_be_serving: true, ..stand_in(RosterEntry::OTHERS) });
+        let unlisted = expected.next().map(|_| RosterEntry { may_be_serving: true, ..stand_in(RosterEntry::OTHERS) });
         let (others, left): (Vec<_>, Vec<_>) = others.into_iter().partition(|it| heard_ms_ago(it) < DEPARTED_LISTED_MS);
         let left = left.into_iter().map(heard_ms_ago).chain(excused_ms_ago).min();
         let left = left.map(|departed_ms_ago| RosterEntry { departed_ms_ago, ..stand_in(RosterEntry::LEFT) });
-        let listed = expired.into_iter().take(MOST_EXPIRED_LISTED).map(dated);
-        others.into_iter().map(dated).chain(listed).chain(declared).chain(unlisted).chain(left).collect()
+        others.into_iter().chain(expired).map(dated).chain(declared).chain(unlisted).chain(left).collect()
     }
 
     /// The fleet's clock may be a step behind when it dates something.

@@ -100,8 +100,8 @@ fn a_host_expires_only_while_coordinators_could_have_heard_it() {
 }
 
 #[test]
-fn silent_hosts_stay_in_a_roster_of_bounded_length_until_they_are_removed() {
-    let names = (0..=MOST_EXPIRED_LISTED + 1).map(|number| Text::from(number.to_string()));
+fn silent_hosts_stay_in_the_roster_by_name_until_they_are_removed() {
+    let names = (0..2000).map(|number| Text::from(number.to_string()));
     let registered: Vec<_> = names.map(|name| HostInfo { name, ..Default::default() }).collect();
     let mut departed: Vec<_> = registered.iter().map(|info| HostId::of(&info.name)).collect();
     let (mut fleet, hour_ms) = (Fleet::default(), 3_600_000);
@@ -110,7 +110,8 @@ fn silent_hosts_stay_in_a_roster_of_bounded_length_until_they_are_removed() {
     let in_doubt = |fleet: &Fleet| -> Vec<Text> {
         fleet.roster().into_iter().filter(|entry| entry.may_be_serving).map(|entry| entry.info.name).collect()
     };
-    assert_eq!(in_doubt(&fleet)[MOST_EXPIRED_LISTED..], [RosterEntry::OTHERS]);
+    assert_eq!(Vec::from_iter(in_doubt(&fleet).iter().filter(|name| name.parse::<u32>().is_ok())).len(), 2000);
+    assert_eq!(fleet.roster().len(), 2000);
     departed.remove(0);
     fleet.sync(&Sync { departed, ..Default::default() }, hour_ms);
     assert_eq!(in_doubt(&fleet), ["0"]);

@@ -22,8 +22,18 @@ impl Rig {
         let (pool_made_at_ms, stock_services) = (self.hosts[host].pool_born_ms, info.services.clone());
         let copy_ends_at_ms = self.hosts[host].copy_ends_at_ms;
         let lineage = self.hosts[host].lineage.unwrap_or(Lineage::Unbroken);
-        let hello =
-            Hello { info, key_check, pool_made_at_ms, horizon_ms: 60_000, stock_services, copy_ends_at_ms, lineage };
+        let (unlisted_ms, newcomers) = (self.hosts[host].unlisted_ms.clone(), Some(self.hosts[host].newcomers.clone()));
+        let hello = Hello {
+            info,
+            key_check,
+            pool_made_at_ms,
+            horizon_ms: 60_000,
+            stock_services,
+            copy_ends_at_ms,
+            lineage,
+            unlisted_ms,
+            newcomers,
+        };
         self.send(host, ToCoordinator::Hello(Box::new(hello)));
         self.send(host, ToCoordinator::Source { number: 0, source });
     }
