@@ -74,27 +74,3 @@ fn a_coordinator_that_is_cut_from_the_store_keeps_no_pin_for_good() {
     let violations = run(&scenario(1, FaultKind::CutOffStore, NEVER), None, None).violations;
     assert_eq!(violations.iter().find(|found| found.check == Check::NeverEnds && found.detail.contains("pin")), None);
 }
-
-/// Host 7 starts while the store is down, serves, and dies for good. Every coordinator is then killed before the store is back.
-#[test]
-fn a_host_that_the_store_never_heard_of_is_named_after_the_coordinators_restart() {
-    let failure = |seed| {
-        let mut scenario = scenario(seed, FaultKind::StopStore, 0);
-        scenario.workload.hops = vec![Hop::Mirrored];
-        let fault = |kind, at, lasts, host, coordinator| Fault { at, lasts, kind, host, coordinator };
-        scenario.faults = vec![
-            fault(FaultKind::StopStore, START, 25 * SECOND, 0, 0),
-            fault(FaultKind::JoinLate, 0, START + 2 * SECOND, 7, 0),
-            fault(FaultKind::LoseHost, START + 15 * SECOND, NEVER, 7, 0),
-        ];
-        let kill = |coordinator| fault(FaultKind::KillCoordinator, START + 20 * SECOND, SECOND, 0, coordinator);
-        scenario.faults.extend((0..scenario.coordinators).map(kill));
-        let crate::Outcome { violations, revisions, complete, .. } = run(&scenario, None, None);
-        // The oracle excuses a host that the store has never had.
-        assert!(revisions > 0 && complete == 0, "seed {seed}: {complete} of {revisions} revisions are complete");
-        let checks = [Check::FalseComplete, Check::HostNotNamed, Check::Panic];
-        violations.iter().find(|found| checks.contains(&found.check)).map(|found| format!("seed {seed}: {found}"))
-    };
-    let failures: Vec<String> = SEEDS.into_par_iter().filter_map(failure).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-}

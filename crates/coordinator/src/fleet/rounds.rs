@@ -468,7 +468,7 @@ impl Rounds {
                 let asked = batches.flat_map(Fingerprints::to_vec).zip(&*tickets);
                 let hits = asked.filter(|&(fingerprint, _)| goodbye.lists(fingerprint));
                 let epoch_tag = host.info.epoch.tag();
-                let hit = |ticket| Hit { host: index, epoch_tag, ticket, is_stored: false, is_unpinned: true };
+                let hit = |ticket| Hit { host: index, epoch_tag, ticket, is_stored: false, is_unpinned: false };
                 self.hits.extend(hits.map(|(_, &ticket)| hit(ticket)));
             }
             tally.hear(host.id, host.answer_in_absence(departure, tally.asked_at()));

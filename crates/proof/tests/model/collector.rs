@@ -66,6 +66,8 @@ pub struct Collector {
     stored: Stored,
     /// The hosts of which the store is known to have a piece.
     is_stored: [bool; HOSTS],
+    /// The hosts that have claimed what they could not pin.
+    is_unpinned: [bool; HOSTS],
 }
 
 pub fn host_id(host: usize) -> HostId {
@@ -94,6 +96,7 @@ impl Collector {
             named: None,
             stored: Stored { born_at: TRIGGERED_AT, ..Stored::default() },
             is_stored: [false; HOSTS],
+            is_unpinned: [false; HOSTS],
         }
     }
 
@@ -136,6 +139,7 @@ impl Collector {
             }
             Input::Answer { host, losses, is_hit, is_unpinned, has_nothing_new } => {
                 if is_hit && bug != Some(Bug::AnswerHidesRecords) {
+                    self.is_unpinned[host] |= is_unpinned;
                     match is_unpinned && bug != Some(Bug::EvictedClaimCountsAsPin) {
                         true => self.leads[host].claim_unpinned(losses.epoch.into()),
                         false => self.leads[host].claim(losses.epoch.into()),
@@ -216,7 +220,7 @@ impl Collector {
     fn take_piece(&mut self, host: usize, piece: Piece, pool_losses: PoolLosses, request: &Request, bug: Option<Bug>) {
         let (lead, weight) = (&mut self.leads[host], self.facts.weight());
         // Only a later roll call shows whether a host whose claim comes to nothing has forgotten the trace.
-        if lead.unread().is_some() && piece.records == 0 && !piece.has_evicted {
+        if std::mem::take(&mut self.is_unpinned[host]) && piece.records == 0 && !piece.has_evicted {
             self.changed_at = self.now;
         }
         match (piece.has_more && bug != Some(Bug::PieceHidesItsRest), bug) {
