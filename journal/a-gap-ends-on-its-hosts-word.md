@@ -24,7 +24,7 @@ A host that has evicted a trace knows only its hash, so its hit pins nothing. Th
 | Count any unread claim as silence | Rejected. A long request that streams from a busy host would get a doubt for good. |
 | Count only an unpinned claim as silence, until a piece or a later answer settles it | Chosen. It needs no new stored field. |
 
-The first version put the doubt only in the stored search. The model at once showed a seal that named no host, between an empty piece and the next roll call. So the doubt is an obligation too.
+The first version put the doubt only in the stored search. The model at once showed a seal that named no host, between an empty piece and the next roll call. So the doubt is an obligation too. It then showed that a declared route, and a closing round, could each clear the claim. Only a roll call that names the trace now does.
 The first coordinator test passed on the old code, because a host that joined under 10 s ago answers for the whole request anyway.
 
 ## A join in a zone that is cut off
@@ -52,6 +52,9 @@ Only the coordinators' memory had the host.
 In `--data-dir`, a missing file read as "no earlier pool". It now reads as unknown there, and a goodbye leaves a note in its place. The simulator hands lineages to the core directly, so only the file's own test covers this.
 
 ## Not done
+
+**The simulator has no scripted case of these histories.** One was written for the join while the store is down, and was dropped. The oracle excuses a host that the store never had, and the simulated store applies what a dead coordinator had queued, so the case showed nothing.
+A second `StopStore` that begins after the coordinators' death should discard those requests.
 
 **A hung visit stays `running`** if its host and its coordinator go down together over five minutes after the last revision. An heir reads seals only by time. Reading further back after each lost pool would only move the limit: 4 million seals are 80 s of a storm.
 The fix needs each shard to index the traces whose last seal has a `running` gap, by host, and the heir to ask for those of each host that has lost a pool. It was not built.

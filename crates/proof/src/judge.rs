@@ -85,23 +85,25 @@ impl Case<'_> {
         if !shape.has_root && shape.outside_parents.is_empty() {
             open.push(Obligation::Entry);
         }
+        // An answer that claims what its host may forget is no "no". Until a piece or a later roll call by name has settled the
+        // claim, the search counts that host as unheard, so its next answer must vouch for the whole request.
+        let is_outdated = self.named.or(self.roll).is_none_or(|roll| roll.asked_at() < self.changed_at);
         let may_forget = leads.clone().filter(|lead| lead.may_forget && !lead.has_evicted() && !lead.may_have_evicted);
-        let may_lack_a_visit =
-            may_forget.clone().next().is_some() && self.roll.is_none_or(|roll| roll.asked_at() < self.changed_at);
+        let unheard = may_forget.filter(|lead| lead.unread().is_some() || is_outdated).map(Lead::host);
         // With all else accounted for, a further visit can only have come from one of the open edges.
-        let only_edges_are_open =
-            open.is_empty() && !may_lack_a_visit && has_entry && !has_loose_spans && shape.missing_hops.is_empty();
+        let only_edges_are_open = open.is_empty()
+            && unheard.clone().next().is_none()
+            && has_entry
+            && !has_loose_spans
+            && shape.missing_hops.is_empty();
         let mut stock_hosts: Vec<HostId> = self.facts.loose().map(|mark| mark.visit.host).collect();
         stock_hosts.dedup();
         open.extend(stock_hosts.into_iter().map(Obligation::Counts));
 
         let evicting = leads.filter(|lead| lead.may_have_evicted).map(Lead::host);
         let mut search = self.search_strangers(&shape, (since, new_hosts), evicting, only_edges_are_open, &mut open);
-        let is_outdated = search.until < self.changed_at;
-        open.extend(is_outdated.then_some(Obligation::RollCall));
-        // An answer that claims what its host may forget is no "no". Until a piece or a later answer has settled the claim, the
-        // search counts that host as unheard, so its next answer must vouch for the whole request.
-        search.count_as_unheard(may_forget.filter(|lead| lead.unread().is_some() || is_outdated).map(Lead::host));
+        search.count_as_unheard(unheard);
+        open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
         Verdict { open, search: Some(search), since: Some(since) }
