@@ -50,9 +50,12 @@ func start(t *testing.T, options ...sdktrace.TracerProviderOption) *fakeAgent {
 
 func startWithFolder(t *testing.T, folder string, options ...sdktrace.TracerProviderOption) *fakeAgent {
 	agent := &fakeAgent{t: t, folder: folder}
-	t.Setenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", listen(t, agent))
+	t.Setenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", elsewhere(t, agent))
 	t.Setenv("BACKTRAIL_DATA_DIR", t.TempDir())
+	t.Setenv("BACKTRAIL_WRAPS_ALL", "true")
+	visits.Current.Store(nil)
 	agent.provider = Start(options...)
+	spareOutsiders()
 	// On a busy machine the first request for an introduction may time out.
 	require.Eventually(t, func() bool { return visits.Current.Load().Link.State().Delivers }, time.Minute, 10*time.Millisecond)
 	agent.tracer = agent.provider.Tracer("test")
@@ -64,6 +67,37 @@ func listen(t *testing.T, handler http.Handler) string {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return server.URL
+}
+
+var _, hasOverlay = any(&http.Server{}).(overlaid)
+
+func needOverlay(t *testing.T) {
+	if !hasOverlay {
+		t.Skip("this build lacks the overlay")
+	}
+}
+
+// outsiders has the servers that stand for other processes, and so are not traced.
+var outsiders sync.Map
+
+func elsewhere(t *testing.T, handler http.Handler) string {
+	server := httptest.NewUnstartedServer(handler)
+	outsiders.Store(server.Config, true)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func spareOutsiders() {
+	if server, isOverlaid := any(&http.Server{}).(overlaid); isOverlaid {
+		server.BacktrailInstall(func(next http.Handler, w http.ResponseWriter, r *http.Request) {
+			if _, isOutside := outsiders.Load(r.Context().Value(http.ServerContextKey)); isOutside {
+				next.ServeHTTP(w, r)
+			} else {
+				serveAtBoundary(next, w, r)
+			}
+		}, seeCall)
+	}
 }
 
 func (a *fakeAgent) ServeHTTP(w http.ResponseWriter, r *http.Request) {

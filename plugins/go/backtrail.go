@@ -5,6 +5,7 @@
 //	client := &http.Client{Transport: backtrail.Transport(nil)}
 //	server := &http.Server{Handler: backtrail.Handler(mux)}
 //
+// Build with -overlay "$(go run backtrail/overlay)", so that no server or client of net/http goes unseen.
 // Package backtrail/btgrpc has the same for gRPC. docs/java-and-go.md is the manual.
 package backtrail
 
@@ -50,6 +51,7 @@ func Start(options ...sdktrace.TracerProviderOption) *sdktrace.TracerProvider {
 	)...)
 	otel.SetTracerProvider(provider)
 	otel.SetTextMapPropagator(propagation.NewCompositeTextMapPropagator(Propagator(), propagation.Baggage{}))
+	hookNetHTTP(processor)
 	processor.Start(provider)
 	return provider
 }

@@ -13,15 +13,27 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
-	sdktrace "go.opentelemetry.io/otel/sdk/trace"
-	"go.opentelemetry.io/otel/sdk/trace/tracetest"
+	"google.golang.org/protobuf/proto"
 
 	"backtrail/internal/failure"
+	"backtrail/internal/otlp"
 )
 
 func (a *fakeAgent) waitForFailure() {
 	a.t.Helper()
 	require.Eventually(a.t, func() bool { return a.failures() > 0 }, 15*time.Second, 10*time.Millisecond)
+}
+
+// ending returns the role of the first span that has backtrail.ended_by, and that value.
+func (a *fakeAgent) ending() string {
+	for _, span := range a.spans() {
+		for _, pair := range span.Attributes {
+			if pair.Key == "backtrail.ended_by" {
+				return strings.Fields(span.Attributes[0].Value.GetStringValue())[2] + " " + pair.Value.GetStringValue()
+			}
+		}
+	}
+	return ""
 }
 
 // abortOnceCancelled does as a ReverseProxy does.
@@ -52,7 +64,12 @@ func TestAResponseThatItsServerBreaksOffAsItStopsHasFailed(t *testing.T) {
 					"BaseContext": stop, "middleware": <-cancels, "Close": func() { server.Config.Close() }, "client": func() { response.Body.Close() },
 				}[cause]()
 				agent.last()
+				if cause == "Close" && protocol == "HTTP2" && !hasOverlay {
+					assert.Equal(t, "cancelled unknown", agent.ending())
+					return
+				}
 				assert.Equal(t, failures, agent.failures())
+				assert.Equal(t, []string{"entry client", "entry server"}[failures], agent.ending())
 			})
 		}
 	}
@@ -73,13 +90,15 @@ func TestAClientThatLeavesACopiedBodyFailsNothing(t *testing.T) {
 }
 
 func TestAClientThatLeavesAProxyInsideOtelhttpFailsNothing(t *testing.T) {
-	ended := tracetest.NewSpanRecorder()
-	agent := start(t, sdktrace.WithSpanProcessor(ended))
+	agent := start(t)
 	response, err := http.Get(listen(t, otelhttp.NewHandler(Handler(http.HandlerFunc(abortOnceCancelled)), "")))
 	require.NoError(t, err)
 	response.Body.Close()
-	agent.last()
-	assert.False(t, failure.HasFailed(ended.Ended()[0]))
+	encoded, err := proto.Marshal(agent.last())
+	require.NoError(t, err)
+	_, recorded := otlp.ReadOutcome(encoded)
+	assert.False(t, failure.HasFailed(recorded))
+	assert.Equal(t, "entry client", agent.ending())
 }
 
 func TestACallWhoseContextIsOverAwaitsNoAnswer(t *testing.T) {
@@ -176,6 +195,7 @@ func TestASourceThatIsClosedAsItsClientLeavesFailsNothing(t *testing.T) {
 }
 
 func TestAFailureFromOutsideHandlerFailsItsRequestOnce(t *testing.T) {
+	needOverlay(t)
 	nothing, fail := func(http.ResponseWriter, *http.Request) {}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(500) }
 	abort := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 	for _, protocol := range []string{"HTTP1", "HTTP2"} {
@@ -202,7 +222,7 @@ func TestAFailureFromOutsideHandlerFailsItsRequestOnce(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOfAClientThatLeavesAServerThatIsStopping(t *testing.T) {
+func TestAnHTTP2ClientThatDisconnectsAsItsServerStopsHasNotFailed(t *testing.T) {
 	agent, server := start(t), serveOver(t, "HTTP2", 0, Handler(http.HandlerFunc(abortOnceCancelled)).ServeHTTP)
 	connection, err := server.Client().Transport.(*http.Transport).NewClientConn(t.Context(), "http", server.Listener.Addr().String())
 	require.NoError(t, err)
@@ -211,10 +231,11 @@ func TestKnownIssueOfAClientThatLeavesAServerThatIsStopping(t *testing.T) {
 	server.Config.RegisterOnShutdown(func() { connection.Close() })
 	require.NoError(t, server.Config.Shutdown(t.Context()))
 	agent.last()
-	knownIssue("an_http2_client_that_disconnects_as_a_go_server_stops_has_not_failed", t, agent.failures() == 0)
+	assert.Zero(t, agent.failures())
+	assert.Equal(t, map[bool]string{true: "entry client", false: "cancelled unknown"}[hasOverlay], agent.ending())
 }
 
-func TestKnownIssueOfAHijackedUnixSocket(t *testing.T) {
+func TestAHijackedUnixSocketThatIsClosedUnansweredIsUndecided(t *testing.T) {
 	agent := start(t)
 	listener, err := net.Listen("unix", agent.folder+"/socket")
 	require.NoError(t, err)
@@ -226,5 +247,5 @@ func TestKnownIssueOfAHijackedUnixSocket(t *testing.T) {
 	_, err = fetch(t.Context(), &http.Transport{DialContext: dial}, "http://test")
 	require.ErrorIs(t, err, io.EOF)
 	agent.last()
-	knownIssue("a_hijacked_unix_socket_that_is_closed_unanswered_has_failed", t, agent.failures() > 0)
+	assert.Equal(t, "cancelled unknown", agent.ending())
 }

@@ -54,6 +54,14 @@ func TestAResponsePastTheWriteTimeoutHasFailedOnlyIfItsClientLacksIt(t *testing.
 				defer server.Close()
 				_, err := fetch(t.Context(), &http.Transport{Protocols: server.Config.Protocols}, server.URL)
 				require.Equal(t, isLifted, err == nil)
+				if name == "last chunk" && protocol == "HTTP1" && !hasOverlay {
+					agent.last()
+					assert.Equal(t, "cancelled unknown", agent.ending())
+					return
+				}
+				if !isLifted {
+					agent.waitForFailure()
+				}
 				assert.Equal(t, !isLifted, agent.last().Status.GetCode() == pb.Status_STATUS_CODE_ERROR)
 			})
 		}
@@ -145,7 +153,8 @@ func TestARequestThatSurvivesAnInnerServerSpanHasNotFailed(t *testing.T) {
 }
 
 func TestACallWithNoTraceHeadersIsUnanswered(t *testing.T) {
-	agent, api := start(t), listen(t, http.NotFoundHandler())
+	needOverlay(t)
+	agent, api := start(t), elsewhere(t, http.NotFoundHandler())
 	rawResponse(t, Handler(Handler(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		for _, transport := range []http.RoundTripper{Transport(nil), http.DefaultTransport, otelhttp.NewTransport(Transport(nil))} {
 			fetch(r.Context(), transport, api)
@@ -156,9 +165,10 @@ func TestACallWithNoTraceHeadersIsUnanswered(t *testing.T) {
 }
 
 func TestAnApplicationsSharedClientTraceIsUnchangedAndHidesNoCall(t *testing.T) {
+	needOverlay(t)
 	shared := &httptrace.ClientTrace{}
 	for _, transport := range []http.RoundTripper{Transport(nil), http.DefaultTransport, otelhttp.NewTransport(Transport(nil)), otelhttp.NewTransport(nil)} {
-		agent, api := start(t), listen(t, http.NotFoundHandler())
+		agent, api := start(t), elsewhere(t, http.NotFoundHandler())
 		late := make(chan context.Context, 1)
 		rawResponse(t, Handler(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			fetch(r.Context(), otelhttp.NewTransport(nil), api)
@@ -175,8 +185,9 @@ func TestAnApplicationsSharedClientTraceIsUnchangedAndHidesNoCall(t *testing.T) 
 }
 
 func TestOnlyAQueryOverHTTPExcusesACallWithNoTraceHeaders(t *testing.T) {
+	needOverlay(t)
 	for calls, system := range []string{"elasticsearch", "postgresql"} {
-		agent, api := start(t), listen(t, http.NotFoundHandler())
+		agent, api := start(t), elsewhere(t, http.NotFoundHandler())
 		rawResponse(t, Handler(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			ctx, query := agent.tracer.Start(r.Context(), "search", clientKind, trace.WithAttributes(attribute.String("db.system", system)))
 			defer query.End()

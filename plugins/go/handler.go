@@ -22,59 +22,70 @@ func Handler(next http.Handler) http.Handler {
 	if next == nil {
 		next = http.DefaultServeMux
 	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		processor := visits.Current.Load()
-		if processor == nil {
+	return traced{next}
+}
+
+type traced struct{ next http.Handler }
+
+func (t traced) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	processor := visits.Current.Load()
+	if processor == nil {
+		t.next.ServeHTTP(w, r)
+		return
+	}
+	request, isTraced := processor.RequestOf(trace.SpanContextFromContext(r.Context()))
+	if !isTraced || !request.Keep() {
+		serve(processor, t.next, w, r, false)
+		return
+	}
+	// The server's boundary watches the response. A middleware between the two may hide the route or a panic from it.
+	nameRequest(request, r.Method, patternOf(t.next, r))
+	defer func() {
+		problem := recover()
+		if nameRequest(request, r.Method, r.Pattern); problem == nil {
+			return
+		}
+		if problem != http.ErrAbortHandler {
+			request.Panic(problem)
+		}
+		panic(problem)
+	}()
+	t.next.ServeHTTP(w, r)
+}
+
+func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter, r *http.Request, isBoundary bool) {
+	request, isTraced := processor.RequestOf(trace.SpanContextFromContext(r.Context()))
+	outer, ownsSpan := r, isBoundary || !isTraced
+	// The server removes a form's temporary files, and an outer middleware may read the pattern.
+	defer func() { outer.MultipartForm, outer.Pattern = r.MultipartForm, r.Pattern }()
+	if ownsSpan {
+		r = r.WithContext(startRequest(processor.Tracer, r, next))
+		if request, isTraced = processor.RequestOf(trace.SpanContextFromContext(r.Context())); !isTraced {
 			next.ServeHTTP(w, r)
 			return
 		}
-		request, isTraced := processor.RequestOf(trace.SpanContextFromContext(r.Context()))
-		outer := r
-		// The server removes a form's temporary files, and an outer middleware may read the pattern.
-		defer func() { outer.MultipartForm, outer.Pattern = r.MultipartForm, r.Pattern }()
-		ctx := r.Context()
-		if !isTraced {
-			ctx = startRequest(processor.Tracer, r, next)
-			var isRecording bool
-			if request, isRecording = processor.RequestOf(trace.SpanContextFromContext(ctx)); !isRecording {
-				r = r.WithContext(ctx)
-				next.ServeHTTP(w, r)
-				return
-			}
-		}
-		defer request.MarkGoroutine()()
-		r = r.WithContext(request.WatchCalls(ctx))
-		serve(next, newResponse(request, w, r), r, !isTraced)
-	})
-}
-
-func startRequest(tracer trace.Tracer, r *http.Request, next http.Handler) context.Context {
-	ctx, pattern := r.Context(), r.Pattern
-	if trace.SpanContextFromContext(ctx).IsValid() {
-		// The server runs inside a span of its own, which must not gather every request.
-		ctx = trace.ContextWithSpanContext(ctx, trace.SpanContext{})
 	}
-	if mux, isMux := next.(*http.ServeMux); isMux {
-		// A request that hangs or dies is known only by the name that it began with.
-		_, pattern = mux.Handler(r)
+	if isBoundary {
+		request.StandIn()
 	}
-	ctx = otel.GetTextMapPropagator().Extract(ctx, &visits.Headers{Header: r.Header})
-	ctx, _ = tracer.Start(ctx, requestName(r.Method, pattern), serverKind, trace.WithAttributes(serverAttributes(r)...))
-	return ctx
-}
-
-func serve(next http.Handler, response *response, r *http.Request, ownsSpan bool) {
-	span, hasReturned := trace.SpanFromContext(r.Context()), false
+	defer request.MarkGoroutine()()
+	response, hasReturned := newResponse(request, w, r), false
 	defer func() {
 		// A panic that is raised again here keeps its stack.
 		problem := recover()
 		if hasReturned || problem == http.ErrAbortHandler {
 			response.finish(hasReturned)
 		} else {
-			response.request.Panic(problem)
+			request.Panic(problem)
 		}
 		if ownsSpan {
-			endRequest(span, r, response)
+			if !isBoundary || request.IsStandIn() {
+				nameRequest(request, r.Method, r.Pattern)
+			}
+			endRequest(request, response)
+		}
+		if isBoundary {
+			request.Release()
 		}
 		if problem != nil {
 			panic(problem)
@@ -84,13 +95,48 @@ func serve(next http.Handler, response *response, r *http.Request, ownsSpan bool
 	hasReturned = true
 }
 
-func endRequest(span trace.Span, r *http.Request, response *response) {
-	status := int(response.status.Load())
-	known := make(attributes, 0, 3).text("http.route", routeOf(r.Pattern)).number("http.response.status_code", status)
-	span.SetAttributes(known.number("http.response.body.size", int(response.written.Load()))...)
-	if r.Pattern != "" {
-		span.SetName(requestName(r.Method, r.Pattern))
+// patternOf asks the router ahead of time. A request that dies is known only by the name that it began with.
+func patternOf(next http.Handler, r *http.Request) string {
+	switch next := next.(type) {
+	case traced:
+		return patternOf(next.next, r)
+	case *http.ServeMux:
+		_, pattern := next.Handler(r)
+		return pattern
 	}
+	return r.Pattern
+}
+
+func nameRequest(request visits.Request, method, pattern string) {
+	if pattern != "" && request.HasOwnSpan() {
+		request.Span().SetName(requestName(method, pattern))
+		request.Span().SetAttributes(make(attributes, 0, 1).text("http.route", routeOf(pattern))...)
+	}
+}
+
+func startRequest(tracer trace.Tracer, r *http.Request, next http.Handler) context.Context {
+	ctx := r.Context()
+	if trace.SpanContextFromContext(ctx).IsValid() {
+		// The server runs inside a span of its own, which must not gather every request.
+		ctx = trace.ContextWithSpanContext(ctx, trace.SpanContext{})
+	}
+	ctx = otel.GetTextMapPropagator().Extract(ctx, &visits.Headers{Header: r.Header})
+	ctx, _ = tracer.Start(ctx, requestName(r.Method, patternOf(next, r)), serverKind, trace.WithAttributes(serverAttributes(r)...))
+	return ctx
+}
+
+func endRequest(request visits.Request, response *response) {
+	span, status := request.Span(), int(response.status.Load())
+	if !request.HasOwnSpan() {
+		// A middleware further out than the one that made the span may have answered.
+		if status >= http.StatusInternalServerError {
+			request.SetAttributes(attribute.Int("http.response.status_code", status))
+			request.Fail("", "")
+		}
+		return
+	}
+	known := make(attributes, 0, 2).number("http.response.status_code", status)
+	span.SetAttributes(known.number("http.response.body.size", int(response.written.Load()))...)
 	if status >= http.StatusInternalServerError {
 		failQuietly(span)
 	}

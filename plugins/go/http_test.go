@@ -117,7 +117,7 @@ func TestAReplyIsDirectOnlyWithoutAProxyAndNeverReachesTheApplication(t *testing
 
 func TestAResponseThatNoHookHasReadIsNotAReply(t *testing.T) {
 	agent := start(t)
-	_, err := fetch(t.Context(), otelhttp.NewTransport(nil), listen(t, http.NotFoundHandler()))
+	_, err := fetch(t.Context(), otelhttp.NewTransport(nil), elsewhere(t, http.NotFoundHandler()))
 	require.NoError(t, err)
 	assert.Regexp(t, `call request .*\n.*entry 0; end 2`, agent.log())
 }
@@ -144,7 +144,7 @@ func TestARequestThatStaysOpenIsNamedOrMarkedAsAStream(t *testing.T) {
 func TestACallThatReachedItsServerIsUnansweredThoughItsRetryCannotConnect(t *testing.T) {
 	agent := start(t)
 	var isDown atomic.Bool
-	url := listen(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	url := elsewhere(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/die" {
 			isDown.Store(true)
 			panic(http.ErrAbortHandler)

@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/felixge/httpsnoop"
@@ -48,13 +47,15 @@ type response struct {
 	// mayBeChunked is false if a body with no length ends with its connection.
 	mayBeChunked bool
 	deadline     deadline
-	status       atomic.Int32
+	// cause is nil unless the overlay tells what has cut the response off.
+	cause  func() error
+	status atomic.Int32
 	// declared is the Content-Length that the handler owes.
 	declared, written atomic.Int64
 	// flushed is how much had been written at the last flush.
 	flushed atomic.Int64
 	// hasSent says that the client has been sent something. Until then the request may still hang or be cancelled.
-	hasSent, isCancelled, hasTimedOut, isHijacked atomic.Bool
+	hasSent, wasCutFirst, hasTimedOut, isHijacked atomic.Bool
 	// writeErr is that of the first write or copy that met a closed connection.
 	writeErr atomic.Pointer[error]
 	hijacked atomic.Pointer[served.Hijacked]
@@ -65,7 +66,10 @@ func newResponse(request visits.Request, w http.ResponseWriter, r *http.Request)
 	made := &response{request: request, stock: w, ctx: r.Context(), tracestate: tracestate}
 	made.isHead, made.isHTTP2, made.isTLS = r.Method == http.MethodHead, r.ProtoMajor == 2, r.TLS != nil
 	made.mayBeChunked = r.ProtoAtLeast(1, 1) && r.Method != http.MethodConnect
-	made.deadline.start(w, r)
+	made.deadline.start(r)
+	if own, isWatched := w.(watched); isWatched {
+		made.cause = own.BacktrailWatch(made.noteLastWrite)
+	}
 	return made
 }
 
@@ -96,24 +100,6 @@ func (r *response) hasNoBody() bool {
 	return r.isHead || status < http.StatusOK || status == http.StatusNoContent || status == http.StatusNotModified
 }
 
-// isCut reports whether the connection is of no more use. Either the client has left, or the server has cut it.
-func (r *response) isCut() bool {
-	if r.deadline.exchange == nil {
-		return errors.Is(r.ctx.Err(), context.Canceled) && !served.IsStopping(r.ctx)
-	}
-	return (errors.Is(r.ctx.Err(), context.Canceled) || r.writeErr.Load() != nil) && r.deadline.exchange.IsCut()
-}
-
-func (r *response) wasCutByServer(writeErr error) bool {
-	return r.deadline.exchange != nil && r.deadline.exchange.WasCutByServer(writeErr)
-}
-
-func (r *response) noteError(err error) {
-	if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, net.ErrClosed) {
-		r.writeErr.CompareAndSwap(nil, new(err))
-	}
-}
-
 // bufferLen is the most of a body that the server may hold without having sent anything.
 func (r *response) bufferLen() int64 {
 	if r.isHTTP2 {
@@ -124,7 +110,7 @@ func (r *response) bufferLen() int64 {
 
 func (r *response) noteSent(wasCut bool) {
 	if !r.hasSent.Swap(true) {
-		r.isCancelled.Store(wasCut)
+		r.wasCutFirst.Store(wasCut)
 		r.request.Respond(int(r.status.Load()))
 	}
 }
@@ -135,6 +121,7 @@ func (r *response) noteWrite(length int64, err error, wasCut bool) {
 	if r.written.Add(length) > r.bufferLen() {
 		r.noteSent(wasCut)
 	}
+	r.request.Progress(r.owed() > 0)
 	if errors.Is(err, http.ErrHandlerTimeout) || errors.Is(err, os.ErrDeadlineExceeded) && (!wasCut || r.isHTTP2) {
 		r.hasTimedOut.Store(true)
 	}
@@ -156,35 +143,59 @@ func (r *response) hasUnflushed() bool {
 	return !r.hasSent.Load() || r.flushed.Load() < r.written.Load()
 }
 
-// finish judges the response by what its client gets, once the handler has returned or aborted.
+// finish reports how the response ends for its client, once the handler has returned or aborted.
 func (r *response) finish(hasReturned bool) {
 	if hijacked := r.hijacked.Load(); hijacked != nil {
 		hijacked.Look()
 	}
-	wasCut := r.isCut()
-	isCancelled := r.isCancelled.Load() || wasCut && !r.hasSent.Load()
-	hasTimedOut := r.hasTimedOut.Load() || r.missesDeadline() || served.HasTimeoutHandlerAnswered(r.stock)
+	// A response that has left whole is judged by its status, whatever becomes of the connection.
+	isCut := r.isCut() && (!r.hasLeft() || r.wasCutFirst.Load())
+	hadBegun := r.hasSent.Load() && !r.wasCutFirst.Load()
 	if hasReturned {
 		r.begin(http.StatusOK)
 		r.noteRPCStatus()
 	}
 	switch {
-	case hasTimedOut:
-		r.request.TimeOut()
-	case wasCut && !r.hasLeft() && r.wasCutByServer(*cmp.Or(r.writeErr.Load(), new(error))):
-		r.request.Drop()
-	case isCancelled:
-		r.request.Cancel()
-	case wasCut:
-		// An abort gives otelhttp's span an exception and no status, which would count as a failure.
-		r.request.SetAttributes(attribute.Int("http.response.status_code", int(r.status.Load())))
-	case !hasReturned:
+	case r.hasTimedOut.Load() || errors.Is(r.ctx.Err(), context.DeadlineExceeded) && served.IsUnderTimeoutHandler(r.stock):
+		r.request.EndEarly(visits.TimedOut)
+	case isCut:
+		r.noteCut(r.causeOfCut(), hadBegun)
+	case !hasReturned && !(r.isCut() && r.hasLeft()):
+		r.request.EndEarly(visits.Cut{By: visits.Server, ErrorType: "panic", Message: http.ErrAbortHandler.Error()})
 		r.request.Panic(http.ErrAbortHandler)
-	case r.written.Load() < r.declared.Load():
-		r.request.Fail("ShortResponse", "the response ended before its Content-Length")
+	case r.owed() > 0:
+		r.request.EndEarly(visits.Cut{By: visits.Server, ErrorType: "ShortResponse", Message: "the response ended before its Content-Length"})
+	case r.cause == nil && !r.hasLeft() && r.deadline.hasPassed(0):
+		r.tryLastWrite()
 	}
-	if r.deadline.exchange != nil && !r.hasLeft() && (!wasCut || r.isHTTP2) {
-		r.request.AwaitOutcome(r.deadline.exchange, hasReturned)
+}
+
+func (r *response) noteCut(cause error, hadBegun bool) {
+	switch side := sideOf(cause); {
+	case errors.Is(cause, os.ErrDeadlineExceeded):
+		r.request.EndEarly(visits.TimedOut)
+	case side == visits.Server:
+		r.request.EndEarly(visits.Closed)
+	default:
+		r.request.EndEarly(visits.Cut{By: side, HadBegun: hadBegun})
+	}
+}
+
+// noteLastWrite takes the error of the server's write after the handler. HTTP/2 can give one for a whole response whose
+// client then hangs up, so only the server's own cut counts.
+func (r *response) noteLastWrite(err error) {
+	if cause := cmp.Or(r.cause(), err); !r.hasLeft() && sideOf(cause) == visits.Server {
+		r.noteCut(cause, true)
+	}
+}
+
+// tryLastWrite finds out whether the deadline holds, since a middleware further out may have lifted it.
+func (r *response) tryLastWrite() {
+	hadUnflushed := r.hasUnflushed()
+	if err := r.flush(); errors.Is(err, os.ErrDeadlineExceeded) {
+		r.request.EndEarly(visits.TimedOut)
+	} else if err != nil || !hadUnflushed {
+		r.request.EndEarly(visits.Cut{By: visits.Unknown})
 	}
 }
 
@@ -205,26 +216,14 @@ func (r *response) hasLeft() bool {
 	return r.isHijacked.Load() || !r.hasUnflushed() && (hasWholeLength || r.hasNoBody())
 }
 
-// missesDeadline reports whether the server will fail to write the rest of the response, after its handler.
-func (r *response) missesDeadline() bool {
-	switch {
-	case r.hasLeft():
-		return false
-	case r.isCut():
-		// Only HTTP/2 cuts a response at its deadline without a write.
-		return r.isHTTP2 && r.deadline.hasPassed(headStart)
-	}
-	return r.deadline.hasPassed(0)
-}
-
 // writer has exactly the optional methods of the server's own.
 func (r *response) writer() http.ResponseWriter {
 	return httpsnoop.Wrap(r.stock, httpsnoop.Hooks{
 		WriteHeader: func(next httpsnoop.WriteHeaderFunc) httpsnoop.WriteHeaderFunc {
 			return func(status int) { r.begin(status); next(status) }
 		},
-		Write:       func(next httpsnoop.WriteFunc) httpsnoop.WriteFunc { return counting(r, next) },
-		WriteString: func(next httpsnoop.WriteStringFunc) httpsnoop.WriteStringFunc { return counting(r, next) },
+		Write:       func(next httpsnoop.WriteFunc) httpsnoop.WriteFunc { return inPieces(r, counting(r, next)) },
+		WriteString: func(next httpsnoop.WriteStringFunc) httpsnoop.WriteStringFunc { return inPieces(r, counting(r, next)) },
 		ReadFrom:    func(next httpsnoop.ReadFromFunc) httpsnoop.ReadFromFunc { return r.copying(next) },
 		Flush:       func(httpsnoop.FlushFunc) httpsnoop.FlushFunc { return func() { _ = r.flush() } },
 		FlushError:  func(httpsnoop.FlushErrorFunc) httpsnoop.FlushErrorFunc { return r.flush },
@@ -259,10 +258,13 @@ func (r *response) noteHijack(connection net.Conn, wasCut bool) {
 	if owesMore && !wasCut {
 		r.request.Respond(sent)
 		r.hijacked.Store(served.WatchHijacked(connection, func(fate served.Fate) {
-			if r.request.Respond(int(r.status.Load())); fate == served.Dropped {
-				r.request.Drop()
-			} else if fate == served.Left && sent == 0 {
-				r.request.Cancel()
+			switch r.request.Respond(int(r.status.Load())); fate {
+			case served.Dropped:
+				r.request.EndEarly(visits.Closed)
+			case served.Left:
+				r.request.EndEarly(visits.Cut{By: visits.Client, HadBegun: sent != 0})
+			case served.Closed:
+				r.request.EndEarly(visits.Cut{By: visits.Unknown})
 			}
 		}))
 	}
@@ -296,7 +298,7 @@ func (r *response) copying(readFrom httpsnoop.ReadFromFunc) httpsnoop.ReadFromFu
 			}
 			r.noteSent(wasCut)
 		}
-		rest, err := r.copy(readFrom, source)
+		rest, err := r.copyWithProgress(func(piece io.Reader) (int64, error) { return r.copy(readFrom, piece) }, source)
 		return first + rest, err
 	}
 }
@@ -305,15 +307,10 @@ func (r *response) copy(readFrom httpsnoop.ReadFromFunc, source io.Reader) (int6
 	hadBegun, wasCut := r.status.Load() != 0, r.isCut()
 	r.begin(http.StatusOK)
 	copied, err := readFrom(source)
-	// What has been closed may be the source.
-	if !errors.Is(err, net.ErrClosed) || r.wasCutByServer(err) {
-		r.noteError(err)
-	}
-	if r.isCut() || r.deadline.hasPassed(headStart) {
-		r.noteWrite(copied, err, wasCut)
+	if r.deadline.hasPassed(headStart) && errors.Is(err, os.ErrDeadlineExceeded) {
+		r.noteWrite(copied, os.ErrDeadlineExceeded, wasCut)
 	} else {
-		// Any timeout is the source's.
-		r.noteWrite(copied, nil, wasCut)
+		r.noteWrite(copied, withoutSourceError(err), wasCut)
 	}
 	if copied == 0 && !hadBegun {
 		// A source that gives nothing leaves the status open.

@@ -1,6 +1,7 @@
 package backtrail
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -63,8 +64,8 @@ func TestAGRPCServerInsideHandlerSharesItsVisit(t *testing.T) {
 	}
 }
 
-func TestAGRPCStreamThatItsServerCutsOffHasFailed(t *testing.T) {
-	for cause, failures := range map[string]int{"client": 0, "Stop": 1, "age": 1} {
+func TestAGRPCStreamIsUndecidedIfItsConnectionEnds(t *testing.T) {
+	for cause, ending := range map[string]string{"client": "entry client", "Stop": "cancelled unknown", "age": "cancelled unknown"} {
 		limits := keepalive.ServerParameters{MaxConnectionAge: time.Hour, MaxConnectionAgeGrace: 100 * time.Millisecond}
 		if cause == "age" {
 			limits.MaxConnectionAge = time.Second
@@ -76,16 +77,19 @@ func TestAGRPCStreamThatItsServerCutsOffHasFailed(t *testing.T) {
 		go rpc.Serve(listener)
 		connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(t, err)
-		stream, err := health.NewHealthClient(connection).Watch(t.Context(), &health.HealthCheckRequest{})
+		ctx, leave := context.WithCancel(t.Context())
+		stream, err := health.NewHealthClient(connection).Watch(ctx, &health.HealthCheckRequest{})
 		require.NoError(t, err)
 		if stream.Recv(); cause == "Stop" {
 			rpc.Stop()
 		} else if cause == "age" {
 			stream.Recv()
 		}
-		connection.Close()
+		leave()
 		agent.last()
+		connection.Close()
 		rpc.Stop()
-		assert.Equal(t, failures, agent.failures())
+		assert.Equal(t, ending, agent.ending())
+		assert.Zero(t, agent.failures())
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"net/http/httputil"
 	"runtime/pprof"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
 	"go.opentelemetry.io/otel/codes"
-	"go.opentelemetry.io/otel/trace"
 	pb "go.opentelemetry.io/proto/otlp/trace/v1"
 )
 
@@ -74,13 +72,17 @@ func TestADeadlineThatIsLiftedOutsideHandlerFailsNoRequest(t *testing.T) {
 			require.NoError(t, err)
 			server.Close()
 			agent.provider.Shutdown(t.Context())
-			assert.EqualValues(t, len(body), response.ContentLength)
+			if hasOverlay {
+				assert.EqualValues(t, len(body), response.ContentLength)
+				assert.Empty(t, agent.ending())
+			}
 			assert.Zero(t, agent.failures())
 		}
 	}
 }
 
 func TestASmallResponseThatAMiddlewareMakesLateHasFailed(t *testing.T) {
+	needOverlay(t)
 	for _, protocol := range []string{"HTTP1", "HTTP2"} {
 		for name, waits := range map[string][2]time.Duration{"before": {5 * writeTimeout, 0}, "after": {0, 5 * writeTimeout}} {
 			t.Run(name+" "+protocol, func(t *testing.T) {
@@ -118,39 +120,6 @@ func TestAnHTTP2ClientThatLeavesDuringTheFirstWriteCancelsNothing(t *testing.T) 
 	assert.NotContains(t, agent.log(), "cancelled")
 }
 
-func TestASpanInABareRouteIsAGapInItsCallersTraceAndAProbeIsNoLoss(t *testing.T) {
-	agent, mux := start(t), http.NewServeMux()
-	check := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		var checks sync.WaitGroup
-		checks.Go(func() { agent.record(context.WithoutCancel(r.Context()), codes.Ok, trace.WithNewRoot()) })
-		checks.Wait()
-	})
-	mux.Handle("/bare", check)
-	mux.Handle("/wrapped", Handler(check))
-	server := serveOver(t, "HTTP1", 0, mux.ServeHTTP)
-	probe := server.Client().Transport
-	for _, step := range []struct {
-		caller http.RoundTripper
-		path   string
-		gaps   int
-	}{{probe, "/bare", 0}, {Transport(probe), "/bare", 1}, {Transport(probe), "/wrapped", 1}, {Transport(probe), "/bare", 2}, {probe, "/bare", 2}} {
-		_, err := fetch(t.Context(), step.caller, server.URL+step.path)
-		require.NoError(t, err)
-		assert.Equal(t, step.gaps, strings.Count(agent.log(), "note 0; end 1;"), agent.log())
-		assert.Zero(t, agent.spool()[8])
-	}
-}
-
-func TestASpanInABareServerWhoseCallerCannotBeReadIsALoss(t *testing.T) {
-	agent := start(t)
-	handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { agent.record(r.Context(), codes.Ok, trace.WithNewRoot()) })
-	for losses, served := range []http.Handler{Handler(handler), handler} {
-		server := serveOver(t, "HTTP2", 0, served.ServeHTTP)
-		fetch(t.Context(), Transport(server.Client().Transport), server.URL)
-		assert.EqualValues(t, losses, agent.spool()[8])
-	}
-}
-
 func TestAnHTTP2ProbeOfABareServerIsNoLoss(t *testing.T) {
 	agent := start(t)
 	check := func(_ http.ResponseWriter, r *http.Request) { agent.record(r.Context(), codes.Ok) }
@@ -169,6 +138,7 @@ func TestAnHTTP2ProbeOfABareServerIsNoLoss(t *testing.T) {
 }
 
 func TestACallWithNeitherTransportNorContextLeavesAGapInItsOwnRequest(t *testing.T) {
+	needOverlay(t)
 	get := func(url string) {
 		_, err := fetch(context.Background(), http.DefaultTransport, url)
 		assert.NoError(t, err)
@@ -179,7 +149,7 @@ func TestACallWithNeitherTransportNorContextLeavesAGapInItsOwnRequest(t *testing
 		call func(string)
 		gaps int
 	}{{get, 1}, {func(url string) { go func() { get(url); done <- true }(); <-done }, 1}, {func(url string) { jobs <- url; <-done }, 0}} {
-		agent, api := start(t), listen(t, http.NotFoundHandler())
+		agent, api := start(t), elsewhere(t, http.NotFoundHandler())
 		rawResponse(t, Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { way.call(api) })))
 		agent.last()
 		assert.Equal(t, way.gaps, strings.Count(agent.log(), "call request"))
@@ -198,7 +168,8 @@ func TestAProxyThatSendsNothingMakesNoCall(t *testing.T) {
 }
 
 func TestATracedCallHidesNoOtherUnderTheSameHooks(t *testing.T) {
-	agent, api := start(t), listen(t, http.NotFoundHandler())
+	needOverlay(t)
+	agent, api := start(t), elsewhere(t, http.NotFoundHandler())
 	rawResponse(t, Handler(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		ctx := httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{})
 		fetch(ctx, Transport(nil), api)
@@ -222,37 +193,46 @@ func knownIssue(name string, t *testing.T, holds bool) {
 	assert.False(t, holds, "the known issue %s is mended", name)
 }
 
-func TestKnownIssueOfACallWithNoContext(t *testing.T) {
-	agent, api := start(t), listen(t, http.NotFoundHandler())
+func TestACallWithATransportOfItsOwnAndNoContextLeavesAGap(t *testing.T) {
+	needOverlay(t)
+	agent, api := start(t), elsewhere(t, http.NotFoundHandler())
 	rawResponse(t, Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		_, err := fetch(context.Background(), &http.Transport{}, api)
 		assert.NoError(t, err)
 	})))
 	agent.last()
-	knownIssue("a_go_call_with_a_transport_of_its_own_and_no_context_leaves_a_gap", t, strings.Contains(agent.log(), "call request"))
+	assert.Equal(t, 1, strings.Count(agent.log(), "call request"))
 }
 
-func TestKnownIssueOfACopiedTrail(t *testing.T) {
+func TestKnownIssueOfAWorkersCallWithNoContext(t *testing.T) {
+	needOverlay(t)
+	agent, api, jobs := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool)
+	go func() { <-jobs; fetch(context.Background(), http.DefaultTransport, api); close(jobs) }()
+	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { jobs <- true; <-jobs }))
+	agent.last()
+	knownIssue("a_go_workers_call_with_no_context_leaves_a_gap", t, strings.Contains(agent.log(), "call request"))
+}
+
+func TestAServerWithNoHandlerPassesNoCopiedTrailOn(t *testing.T) {
+	needOverlay(t)
 	start(t)
-	response := httptest.NewRecorder()
 	copying := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(replyHeader, "copied") })
-	otelhttp.NewHandler(copying, "").ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
-	knownIssue("a_go_server_with_no_handler_passes_no_copied_trail_on", t, response.Header().Get(replyHeader) != "copied")
+	assert.NotContains(t, rawResponse(t, otelhttp.NewHandler(copying, "")), "copied")
 }
 
-func TestKnownIssueOfAProbesLateSpan(t *testing.T) {
+func TestAProbesLateSpanInAServerWithNoHandlerIsNoLoss(t *testing.T) {
 	agent, late := start(t), make(chan context.Context, 1)
 	rawResponse(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { late <- context.WithoutCancel(r.Context()) }))
 	agent.record(<-late, codes.Ok)
-	knownIssue("a_probes_late_span_in_a_go_server_with_no_handler_is_no_loss", t, agent.spool()[8] == 0)
+	assert.Zero(t, agent.spool()[8])
 }
 
-func TestKnownIssueOfHooksWithNoCall(t *testing.T) {
+func TestARequestThatSetsClientHooksAndCallsNothingHasNoGap(t *testing.T) {
 	agent := start(t)
 	rawResponse(t, Handler(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		_ = httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{})
 	})))
-	knownIssue("a_go_request_that_sets_client_hooks_and_calls_nothing_has_no_gap", t, !strings.Contains(agent.log(), "call request"))
+	assert.NotContains(t, agent.log(), "call request")
 }
 
 func TestHooksThatTheBaseOfTransportSharesAreUnchanged(t *testing.T) {
@@ -262,5 +242,5 @@ func TestHooksThatTheBaseOfTransportSharesAreUnchanged(t *testing.T) {
 		return http.DefaultTransport.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), shared)))
 	})), closed.URL)
 	require.Zero(t, *shared)
-	knownIssue("a_refused_go_call_whose_base_sets_client_hooks_has_no_gap", t, strings.Contains(agent.log(), "reply "))
+	assert.Equal(t, hasOverlay, strings.Contains(agent.log(), "reply "))
 }

@@ -2,6 +2,7 @@ package backtrail
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -71,23 +72,43 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (t transport) send(processor *visits.Processor, r *http.Request) (*http.Response, error) {
-	// The base may dial again after a connection that took the request has broken.
-	var mayHaveConnected atomic.Bool
-	doubt := func() { mayHaveConnected.Store(true) }
-	ctx := visits.WithHooks(r.Context(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { doubt() }}, doubt)
-	wasOver := ctx.Err() != nil
-	response, err := t.base.RoundTrip(r.WithContext(ctx))
-	failed, isNetwork := errors.AsType[*net.OpError](err)
+	tried := &attempts{}
+	ctx := context.WithValue(r.Context(), attemptsKey{}, tried)
+	r = r.WithContext(ctx)
 	// Another base may send the request all the same, and tell no hook.
 	_, isStock := t.base.(*http.Transport)
+	if isStock {
+		r = watchAttempt(r)
+	}
+	wasOver := ctx.Err() != nil
+	response, err := t.base.RoundTrip(r)
+	failed, isNetwork := errors.AsType[*net.OpError](err)
+	isRefused := tried.isWatched.Load() && isNetwork && failed.Op == "dial"
 	if err == nil && response != nil {
 		processor.Replied(ctx, response.Header.Get(replyHeader), hasAny(response.Header, trail.ProxyHeaders))
 		delete(response.Header, replyHeader)
-	} else if isStock && wasOver || !mayHaveConnected.Load() && (isStock || isNetwork && failed.Op == "dial") {
+	} else if isStock && wasOver || !tried.hasConnected.Load() && (isStock || isRefused) {
 		// A call that never left can have no receiver running on.
 		processor.Replied(ctx, "", false)
 	}
 	return response, err
+}
+
+type attemptsKey struct{}
+
+// attempts says whether a call may have left. A base may dial again after a connection that took the request has broken.
+type attempts struct{ isWatched, hasConnected atomic.Bool }
+
+// watchAttempt is for a request that goes straight to net/http. Further out, its hook could be chained for good into
+// a ClientTrace that the application shares among its requests.
+func watchAttempt(r *http.Request) *http.Request {
+	tried, found := r.Context().Value(attemptsKey{}).(*attempts)
+	if !found {
+		return r
+	}
+	tried.isWatched.Store(true)
+	hooks := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { tried.hasConnected.Store(true) }}
+	return r.WithContext(httptrace.WithClientTrace(context.WithValue(r.Context(), attemptsKey{}, nil), hooks))
 }
 
 func dialled(target *url.URL) string {

@@ -3,6 +3,7 @@ package btgrpc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -10,10 +11,16 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
+
+	private "backtrail/internal/served"
+	"backtrail/internal/visits"
 )
 
 // beginningTime is far longer than a server takes to find a call's method.
 const beginningTime = time.Second
+
+// errClosing is what a send on a closed connection returns.
+var errClosing = status.Error(codes.Unavailable, "transport is closing")
 
 // serverHandler gives otelgrpc the true end of each call. gRPC tells of no end if it lacks the method, and of a good one as a
 // panic unwinds.
@@ -22,23 +29,12 @@ type serverHandler struct{ stats.Handler }
 type servedKey struct{}
 
 type served struct {
-	start                time.Time
-	stopWaiting          func() bool
-	hasBegun, hasTrailer atomic.Bool
-	panic                atomic.Pointer[string]
-}
-
-type connectedKey struct{}
-
-func (h serverHandler) TagConn(ctx context.Context, info *stats.ConnTagInfo) context.Context {
-	return context.WithValue(h.Handler.TagConn(ctx, info), connectedKey{}, time.Now())
-}
-
-func connectionAge(ctx context.Context) time.Duration {
-	if connected, found := ctx.Value(connectedKey{}).(time.Time); found {
-		return time.Since(connected)
-	}
-	return 0
+	start                                   time.Time
+	stopWaiting                             func() bool
+	hasBegun, hasReplied, hasTrailer, isCut atomic.Bool
+	// hasOwnError says that the handler has failed, other than by its connection's end.
+	hasOwnError atomic.Bool
+	panic       atomic.Pointer[string]
 }
 
 func (h serverHandler) TagRPC(ctx context.Context, info *stats.RPCTagInfo) context.Context {
@@ -46,9 +42,6 @@ func (h serverHandler) TagRPC(ctx context.Context, info *stats.RPCTagInfo) conte
 	traced := context.WithValue(h.Handler.TagRPC(ctx, info), servedKey{}, call)
 	// A call to an unknown method does not even get a trailer if its client has left.
 	call.stopWaiting = context.AfterFunc(ctx, func() { time.AfterFunc(beginningTime, func() { h.endIfDropped(traced, call) }) })
-	if request, found := requestOf(traced); found {
-		return request.WatchCalls(traced)
-	}
 	return traced
 }
 
@@ -56,9 +49,7 @@ func (h serverHandler) endIfDropped(ctx context.Context, call *served) {
 	if call.hasBegun.Load() || call.hasTrailer.Load() {
 		return
 	}
-	if request, found := requestOf(ctx); found {
-		request.Cancel()
-	}
+	noteCut(ctx, false)
 	h.end(ctx, call, status.FromContextError(ctx.Err()).Err())
 }
 
@@ -81,9 +72,35 @@ func (h serverHandler) HandleRPC(ctx context.Context, event stats.RPCStats) {
 				h.end(ctx, call, status.Error(codes.Internal, *cmp.Or(call.panic.Load(), new("the call was ended by a panic"))))
 				return
 			}
+			if call.isCut.Load() && !call.hasOwnError.Load() {
+				h.end(ctx, call, status.FromContextError(ctx.Err()).Err())
+				return
+			}
 		}
 	}
 	h.Handler.HandleRPC(ctx, event)
+}
+
+// noteCut reports a call that has been cancelled. Only its client does that while the connection stays open.
+// gRPC keeps no cause for a connection that has closed.
+func noteCut(ctx context.Context, hadBegun bool) {
+	// Inside an HTTP server, that server's hook sees who has ended the stream.
+	if request, found := requestOf(ctx); found && (private.Server(ctx) == nil || !request.IsWatched()) {
+		cut := visits.Cut{By: visits.Unknown, HadBegun: hadBegun}
+		if private.HasOpenGRPCConnection(ctx) {
+			cut.By = visits.Client
+		}
+		request.EndEarly(cut)
+	}
+}
+
+// noteReturn takes the handler's error.
+func noteReturn(ctx context.Context, err error) {
+	if call, found := ctx.Value(servedKey{}).(*served); found && ctx.Err() != nil {
+		call.isCut.Store(true)
+		call.hasOwnError.Store(err != nil && !errors.Is(err, errClosing) && !errors.Is(err, context.Canceled))
+		noteCut(ctx, call.hasReplied.Load())
+	}
 }
 
 func (h serverHandler) end(ctx context.Context, call *served, err error) {

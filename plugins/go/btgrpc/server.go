@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
-	private "backtrail/internal/served"
 	"backtrail/internal/trail"
 	"backtrail/internal/visits"
 )
@@ -51,18 +50,11 @@ func notePanic(ctx context.Context) {
 	}
 }
 
-func watchHandler(ctx context.Context) (end func()) {
-	request, found := requestOf(ctx)
-	if !found {
-		return func() {}
+func markGoroutine(ctx context.Context) (unmark func()) {
+	if request, found := requestOf(ctx); found {
+		return request.MarkGoroutine()
 	}
-	unmark := request.MarkGoroutine()
-	return func() {
-		// If the server cuts a call off, its client gets UNAVAILABLE, and its handler is only cancelled.
-		if unmark(); ctx.Err() != nil && private.WasCutByGRPCServer(ctx, connectionAge(ctx)) {
-			request.Drop()
-		}
-	}
+	return func() {}
 }
 
 // reply notes that the response begins, and returns the metadata that carries its trail.
@@ -73,8 +65,8 @@ func reply(ctx context.Context) metadata.MD {
 	if !found {
 		return nil
 	}
-	if ctx.Err() != nil {
-		request.Cancel()
+	if call, found := ctx.Value(servedKey{}).(*served); found && ctx.Err() == nil {
+		call.hasReplied.Store(true)
 	}
 	address := ""
 	if from, found := peer.FromContext(ctx); found && from.LocalAddr != nil {
@@ -89,9 +81,10 @@ func reply(ctx context.Context) metadata.MD {
 }
 
 func serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	defer watchHandler(ctx)()
+	defer markGoroutine(ctx)()
 	defer notePanic(ctx)
 	response, err := handler(ctx, request)
+	noteReturn(ctx, err)
 	if carrier := reply(ctx); err != nil || grpc.SetHeader(ctx, carrier) != nil {
 		// This fails only if the call is over.
 		_ = grpc.SetTrailer(ctx, carrier)
@@ -100,10 +93,11 @@ func serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 }
 
 func serveStream(server any, stock grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	defer watchHandler(stock.Context())()
+	defer markGoroutine(stock.Context())()
 	defer notePanic(stock.Context())
 	stream := &serverStream{ServerStream: stock}
 	err := handler(server, stream)
+	noteReturn(stock.Context(), err)
 	stream.replying.Do(func() { stock.SetTrailer(reply(stock.Context())) })
 	return err
 }

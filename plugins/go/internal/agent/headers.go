@@ -3,6 +3,8 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"os"
@@ -12,6 +14,9 @@ import (
 
 	"go.opentelemetry.io/otel"
 )
+
+// ProcessHeader tells the agent which process is posting, so that it notices one that falls silent.
+const ProcessHeader = "Backtrail-Process"
 
 var headerName = regexp.MustCompile("^[\\w!#$%&'*+.^`|~-]+$")
 
@@ -25,6 +30,7 @@ func headersFor(endpoint string) http.Header {
 	headers.Del("Host")
 	headers.Del("Content-Length")
 	headers.Set("Content-Type", "application/x-protobuf")
+	headers.Set(ProcessHeader, fmt.Sprintf("%016x", rand.Uint64()))
 	return headers
 }
 

@@ -131,10 +131,8 @@ func (link *Link) Flush(ctx context.Context) (err error) {
 	} else {
 		link.warn("no Backtrail agent answers at " + link.url + "; still trying")
 	}
-	if state := *link.State(); !state.Delivers {
-		// An agent that has left its folder here will read that when it is back.
-		state.Key = link.keyInFolder()
-		link.attach(state, link.folder)
+	if state := *link.State(); state.Crumb == trail.UnknownCrumb && state.Outlet == link.outbox {
+		link.awaitAgent(state)
 	} else if state.Key = link.keyInFolder(); state.Key != nil && errors.Is(err, errToken) {
 		// A revocation replaces both the token and the key.
 		link.state.Store(&state)
@@ -180,20 +178,48 @@ func (link *Link) meetAgent(ctx context.Context) error {
 	return nil
 }
 
+// awaitAgent is for a process that no agent has answered. Its lines must outlast it all the same.
+func (link *Link) awaitAgent(state State) {
+	if state.Key = link.keyInFolder(); state.Key != nil {
+		// An agent has left its folder here, and will read that when it is back.
+		link.attach(state, link.folder)
+		return
+	}
+	// The agent may turn out to have another folder, so the outbox keeps the lines too.
+	if link.spools[link.folder] == nil {
+		state.Delivers = identify(link.folder) != ""
+		if link.spools[link.folder], _ = newSpool(link.folder); link.spools[link.folder] != nil {
+			link.outbox.mirrorTo(link.spools[link.folder])
+			link.state.Store(&state)
+		}
+	} else {
+		// If the failure lasts, the outbox still has the lines.
+		_ = link.spools[link.folder].maintain()
+	}
+}
+
 // attach publishes the state, with a spool in the folder if one can be had.
 func (link *Link) attach(state State, folder string) {
 	state.Outlet, state.Delivers = link.outbox, state.Crumb != trail.UnknownCrumb
+	if link.spools[link.folder] != nil && identify(folder) != "" && identify(folder) == identify(link.folder) {
+		// One folder may have two paths.
+		folder = link.folder
+	}
 	if link.spools[folder] == nil && folder != "" {
 		// After a failure, the next introduction tries again.
 		link.spools[folder], _ = newSpool(folder)
 	}
 	if found := link.spools[folder]; found != nil && found.maintain() == nil {
 		state.Outlet, state.Delivers = found, true
-		if !link.State().Delivers {
+		if link.State().Crumb == trail.UnknownCrumb {
 			link.outbox.handOver(found)
 		}
 	} else {
 		link.outbox.takeBack()
+	}
+	if unread := link.outbox.endMirror(); unread != nil && unread != state.Outlet {
+		delete(link.spools, link.folder)
+		unread.remove()
 	}
 	link.state.Store(&state)
 }
@@ -242,6 +268,8 @@ func (link *Link) Maintain() {
 func (link *Link) CountLoss() {
 	if current, isSpool := link.State().Outlet.(*spool); isSpool {
 		current.countLoss()
+	} else {
+		link.outbox.countLoss()
 	}
 }
 

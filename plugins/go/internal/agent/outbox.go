@@ -26,6 +26,8 @@ type outbox struct {
 	hasDropped      bool
 	// heir takes every line once it is set.
 	heir Outlet
+	// mirror gets a copy of each line until an agent shows whether it reads that spool.
+	mirror *spool
 }
 
 type unsent struct {
@@ -66,8 +68,11 @@ func (o *outbox) keep(line unsent) (earlier []unsent, isKept bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.heir != nil {
-		o.passOn(line)
+		line.passTo(o.heir)
 		return nil, false
+	}
+	if o.mirror != nil {
+		line.passTo(o.mirror)
 	}
 	excess, isFailure := o.bytes+len(line.span)-maxUnsent, line.rest.Entry != nil
 	if earlier, isKept = o.lines, excess <= 0 || isFailure && excess <= failuresRoom; isKept {
@@ -84,12 +89,15 @@ func (o *outbox) keep(line unsent) (earlier []unsent, isKept bool) {
 func (o *outbox) handOver(heir Outlet) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.mirror != nil && heir == o.mirror {
+		o.lines, o.droppedFailures, o.hasDropped = nil, 0, false
+	}
 	if o.hasDropped {
 		return
 	}
 	o.heir = heir
 	for _, line := range o.lines {
-		o.passOn(line)
+		line.passTo(heir)
 	}
 	o.lines, o.bytes = nil, 0
 }
@@ -101,9 +109,33 @@ func (o *outbox) takeBack() {
 	o.heir = nil
 }
 
-func (o *outbox) passOn(line unsent) {
+func (o *outbox) mirrorTo(mirror *spool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.mirror = mirror
+	for _, line := range o.lines {
+		line.passTo(mirror)
+	}
+}
+
+func (o *outbox) endMirror() (mirror *spool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	mirror, o.mirror = o.mirror, nil
+	return mirror
+}
+
+func (o *outbox) countLoss() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.mirror != nil {
+		o.mirror.countLoss()
+	}
+}
+
+func (line unsent) passTo(outlet Outlet) {
 	line.rest.Bytes = append(make([]byte, LinePrefixLen), line.span...)
-	o.heir.Write(line.rest)
+	outlet.Write(line.rest)
 }
 
 func (o *outbox) add(line unsent) {

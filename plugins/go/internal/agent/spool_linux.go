@@ -42,6 +42,9 @@ type spool struct {
 
 func newSpool(folder string) (*spool, error) {
 	stem := filepath.Join(folder, fmt.Sprintf("%016x", rand.Uint64()))
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return nil, err
+	}
 	// The agent must never see a spool that has no listener yet.
 	listener, err := listen(stem + ".sock")
 	if err != nil {
@@ -52,6 +55,14 @@ func newSpool(folder string) (*spool, error) {
 		return nil, errors.Join(err, listener.Close(), os.Remove(stem+".sock"))
 	}
 	return s, nil
+}
+
+// remove is for a spool that no agent reads, and that nothing writes to any more.
+func (s *spool) remove() {
+	_ = errors.Join(os.Remove(s.stem+".spool"), os.Remove(s.stem+".sock"), s.file.close())
+	for _, listener := range s.listeners {
+		_ = listener.Close()
+	}
 }
 
 func (*spool) DelayMs() uint64 { return 0 }

@@ -13,4 +13,6 @@ func (*spool) maintain() error { return errors.ErrUnsupported }
 
 func (*spool) countLoss() {}
 
+func (*spool) remove() {}
+
 func identify(string) string { return "" }

@@ -23,6 +23,8 @@ const (
 	Left
 	// Dropped says that the server closed it with nothing sent.
 	Dropped
+	// Closed says that it was closed, and nothing shows what had been sent or who was first.
+	Closed
 )
 
 const (
@@ -42,7 +44,7 @@ type Hijacked struct {
 	tell  func(Fate)
 }
 
-// WatchHijacked tells of the connection's fate once. One that cannot be watched counts as answered.
+// WatchHijacked tells of the connection's fate once. One that has no socket counts as answered.
 func WatchHijacked(connection net.Conn, tell func(Fate)) *Hijacked {
 	h, raw := &Hijacked{start: time.Now(), tell: tell}, rawOf(connection)
 	if secure, isTLS := layer[*tls.Conn](connection); isTLS {
@@ -50,7 +52,9 @@ func WatchHijacked(connection net.Conn, tell func(Fate)) *Hijacked {
 	} else if raw != nil {
 		h.look = watchTCP(raw)
 	}
-	if h.look == nil {
+	if h.look == nil && raw != nil {
+		h.look = watchClose(raw)
+	} else if h.look == nil {
 		tell(Answered)
 	}
 	time.AfterFunc(minPause, h.keepLooking)
@@ -74,6 +78,19 @@ func (h *Hijacked) Look() bool {
 		}
 	}
 	return h.look == nil
+}
+
+// watchClose is for a socket whose bytes the kernel does not count.
+func watchClose(raw syscall.RawConn) look {
+	return func(isLast bool) Fate {
+		switch {
+		case isClosed(raw):
+			return Closed
+		case isLast:
+			return Answered
+		}
+		return undecided
+	}
 }
 
 // watchTLS counts records, since a close sends one too.
@@ -107,7 +124,7 @@ func watchTLS(secure reflect.Value, raw syscall.RawConn) look {
 func fateOfClosed(secure reflect.Value) Fate {
 	lock, err := address[sync.Mutex](secure, "in", "Mutex"), address[error](secure, "in", "err")
 	if lock == nil || err == nil {
-		return Dropped
+		return Closed
 	}
 	if !lock.TryLock() {
 		return undecided

@@ -1,15 +1,10 @@
-// Package served reads what net/http knows of a request and keeps private: how its response ends, and its headers from
-// its context alone. Where a version of Go lacks a field, the answer is that it does not know.
+// Package served finds the facts of a request's end that no API gives: who cancelled its context, and what has become of
+// its socket. Where a version of Go lacks a field, the answer is that it does not know.
 package served
 
 import (
-	"context"
-	"net"
-	"net/http"
 	"reflect"
 	"sync"
-	"sync/atomic"
-	"unsafe"
 )
 
 const maxWrappers = 256
@@ -51,17 +46,6 @@ func read[T any](value reflect.Value, names ...string) (found T) {
 	return found
 }
 
-// keysOf reads a map that its owner's mu guards.
-func keysOf(owner reflect.Value, name string) []reflect.Value {
-	lock, set := address[sync.Mutex](owner, "mu"), at(owner, name)
-	if lock == nil || set.Kind() != reflect.Map {
-		return nil
-	}
-	lock.Lock()
-	defer lock.Unlock()
-	return set.MapKeys()
-}
-
 // wrapped returns the value of the interface T that this one holds, or the zero value.
 func wrapped[T any](outer T) (inner T) {
 	value := structIn(reflect.ValueOf(outer))
@@ -99,33 +83,3 @@ func indexOf(outer, wanted reflect.Type) (index []int) {
 	indexes.Store(key, index)
 	return index
 }
-
-// descends reports whether the context was made from the ancestor.
-func descends(ctx, ancestor context.Context) bool {
-	for range maxWrappers {
-		if ctx == nil || ctx == ancestor {
-			return ctx != nil
-		}
-		ctx = wrapped(ctx)
-	}
-	return false
-}
-
-// Server returns the HTTP server that is serving the context's request, or nil.
-func Server(ctx context.Context) *http.Server {
-	server, _ := ctx.Value(http.ServerContextKey).(*http.Server)
-	return server
-}
-
-// currentResponse returns that of an HTTP/1 connection, or the zero Value between requests.
-func currentResponse(connection reflect.Value) reflect.Value {
-	current := at(connection, "curReq")
-	pointer := address[unsafe.Pointer](current, "v")
-	if pointer == nil || current.Field(0).Kind() != reflect.Array {
-		return reflect.Value{}
-	}
-	// An atomic.Pointer[T] begins with a [0]*T.
-	return reflect.NewAt(current.Field(0).Type().Elem().Elem(), atomic.LoadPointer(pointer)).Elem()
-}
-
-func socketOf(connection reflect.Value) net.Conn { return read[net.Conn](connection, "rwc") }

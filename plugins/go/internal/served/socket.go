@@ -1,17 +1,9 @@
 package served
 
 import (
-	"crypto/tls"
 	"net"
 	"syscall"
 )
-
-func withoutTLS(socket net.Conn) net.Conn {
-	if secure, isTLS := socket.(*tls.Conn); isTLS {
-		return secure.NetConn()
-	}
-	return socket
-}
 
 // layer returns the connection of this type that the socket is or wraps.
 func layer[T any](socket net.Conn) (found T, isFound bool) {

@@ -7,15 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func hasHungUp(raw syscall.RawConn) bool {
-	asked := []unix.PollFd{{Events: unix.POLLRDHUP}}
-	_ = raw.Control(func(socket uintptr) {
-		asked[0].Fd = int32(socket)
-		_, _ = unix.Poll(asked, 0)
-	})
-	return asked[0].Revents != 0
-}
-
 // watchTCP reads the kernel's counts through a second descriptor, which keeps the socket open until its fate is known.
 func watchTCP(raw syscall.RawConn) look {
 	own, before := -1, &unix.TCPInfo{}

@@ -4,6 +4,4 @@ package served
 
 import "syscall"
 
-func hasHungUp(syscall.RawConn) bool { return false }
-
 func watchTCP(syscall.RawConn) look { return nil }

@@ -88,6 +88,14 @@ func (down Down) Check(key Key, id trace.TraceID) (kept Down, signed bool) {
 	return Down{}, false
 }
 
+// Unchecked returns the signature that the trail still has, if any. A process with no key leaves its check to the agent.
+func (down Down) Unchecked() string {
+	if len(down.signature) != signatureLen {
+		return ""
+	}
+	return down.signature
+}
+
 // Next returns the trail of a call from the visit that received this one.
 func (down Down) Next(span trace.SpanID, number uint32, own, signature string) string {
 	crumbs := func(from, to int) string {

@@ -32,9 +32,12 @@ func (stock Propagator) Extract(ctx context.Context, carrier propagation.TextMap
 		return stock.TraceContext.Extract(ctx, carrier)
 	}
 	parent := trail.Read(allLines(carrier, "traceparent"), allLines(carrier, "tracestate"), p.Link.State().Key)
-	ctx = p.noteRead(ctx)
 	if outer := p.rereadRequest(ctx, carrier); outer != nil {
-		if ctx = context.WithValue(ctx, outerKey{}, outer); keyOf(outer.span.Parent()) == keyOf(parent) {
+		ctx = context.WithValue(ctx, outerKey{}, outer)
+		switch isSame := keyOf(outer.span.Parent()) == keyOf(parent); {
+		case isSame && outer.isVacant():
+			ctx = trace.ContextWithSpanContext(context.WithValue(ctx, standInKey{}, outer), trace.SpanContext{})
+		case isSame:
 			return ctx
 		}
 	}
@@ -71,12 +74,8 @@ func (stock Propagator) Inject(ctx context.Context, carrier propagation.TextMapC
 	if p.injectIntoResponse(span, carrier) {
 		return
 	}
-	switch carrier.(type) {
-	case *Headers, propagation.HeaderCarrier:
-		noteInject(ctx)
-	}
 	state := p.Link.State()
-	next := from.inbound.Next(span.SpanID(), p.call(span, carrier), state.Crumb, state.Key.Sign(span.TraceID()))
+	next := from.inbound.Next(span.SpanID(), p.call(span, carrier), state.Crumb, cmp.Or(state.Key.Sign(span.TraceID()), from.inbound.Unchecked()))
 	carrier.Set("tracestate", trail.WriteState(next, span.TraceState()))
 }
 

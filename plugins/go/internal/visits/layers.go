@@ -23,7 +23,7 @@ func (p *Processor) rereadRequest(ctx context.Context, carrier propagation.TextM
 	_, isHTTP := carrier.(propagation.HeaderCarrier)
 	request, found := p.RequestOf(trace.SpanContextFromContext(ctx))
 	if found && (isHTTP || strings.HasPrefix(carrier.Get("content-type"), "application/grpc")) {
-		return request.place
+		return request.place()
 	}
 	return nil
 }
@@ -51,12 +51,12 @@ func (p *Processor) outerOf(ctx context.Context, inner *place) *place {
 	// A handler may route requests of its own, as for a batch, and survive their failures. A router may strip a prefix.
 	isHTTP := textOf(inner.span, "http.request.method")+textOf(inner.span, "http.method") != ""
 	isRPC := textOf(inner.span, "rpc.system")+textOf(inner.span, "rpc.system.name") != ""
-	request.place.visit.mu.Lock()
-	defer request.place.visit.mu.Unlock()
-	if !isHTTP && !isRPC || !strings.HasSuffix(textOf(request.place.span, "url.path"), either(isHTTP, textOf(inner.span, "url.path"), "/"+inner.name)) {
+	request.place().visit.mu.Lock()
+	defer request.place().visit.mu.Unlock()
+	if !isHTTP && !isRPC || !strings.HasSuffix(textOf(request.place().span, "url.path"), either(isHTTP, textOf(inner.span, "url.path"), "/"+inner.name)) {
 		return nil
 	}
-	return request.place
+	return request.place()
 }
 
 // passName gives the plug-in's own span an inner one's route, and its name if that says more than the method.

@@ -25,7 +25,7 @@ type origin struct {
 const originVersion = '0'
 
 func (o origin) String() string {
-	return string(originVersion) + strconv.FormatUint(o.visit, 16) + either(o.isSigned, either(o.isDelivery, "d", "s"), "u") + o.inbound.Text
+	return string(originVersion) + strconv.FormatUint(o.visit, 16) + either(o.isSigned, either(o.isDelivery, "d", "s"), "u") + o.inbound.Text + o.inbound.Unchecked()
 }
 
 func originOf(span trace.SpanContext) origin {

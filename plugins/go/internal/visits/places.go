@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"go.opentelemetry.io/otel/attribute"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
@@ -32,7 +33,10 @@ type place struct {
 	responseStatus atomic.Int32
 	// outer is the span that a middleware further out has made for the same request, or nil.
 	outer *place
-	watch atomic.Pointer[callWatch]
+	// boundary is nil unless the request began at its server's boundary.
+	boundary atomic.Pointer[boundary]
+	// writes counts the response's writes. It is zero unless the response owes bytes of its Content-Length.
+	writes atomic.Uint32
 
 	// The visit's lock guards these.
 	role string
@@ -42,6 +46,9 @@ type place struct {
 	dialled   string
 	// failure replaces a status that does not show it.
 	failure *sdktrace.Status
+	// facts are attributes that only Backtrail's record of the span has.
+	facts             []attribute.KeyValue
+	isCut, isRecorded bool
 	// span gives way to weakSpan and sketch once it has been open for long.
 	span     sdktrace.ReadWriteSpan
 	weakSpan func() sdktrace.ReadOnlySpan
@@ -51,6 +58,10 @@ type place struct {
 	name     string
 	looks    int
 	isStream bool
+	// seenWrites has not changed for stillLooks.
+	seenWrites uint32
+	stillLooks int
+	hasStalled bool
 }
 
 // places has the open spans, in shards so that cores rarely share a lock.

@@ -4,14 +4,12 @@ package visits
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
-	"go.opentelemetry.io/otel/codes"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
@@ -29,21 +27,17 @@ var Current atomic.Pointer[Processor]
 type Processor struct {
 	Link *agent.Link
 	// Tracer makes the plug-in's own spans.
-	Tracer  trace.Tracer
-	own     *otlp.Source
-	places  places
-	leaving leaving
+	Tracer trace.Tracer
+	own    *otlp.Source
+	places places
 	// marked has a request's *place for each set of goroutine labels.
 	marked sync.Map
 	// sources has an *otlp.Source for each scopeKey.
-	sources    sync.Map
-	boot       atomic.Pointer[time.Time]
-	stop       context.CancelFunc
-	isShutDown atomic.Bool
-	// tracedServers has a weak pointer to each server that reads trace headers. The last one saves most requests the look-up.
-	tracedServers              sync.Map
-	lastTracedServer           atomic.Pointer[http.Server]
-	warnOfServer, warnOfClient sync.Once
+	sources      sync.Map
+	boot         atomic.Pointer[time.Time]
+	stop         context.CancelFunc
+	isShutDown   atomic.Bool
+	warnOfClient sync.Once
 	// isReplaced keeps the watcher from sending another provider a probe at each look.
 	isReplaced bool
 }
@@ -83,19 +77,23 @@ func (p *Processor) OnStart(ctx context.Context, span sdktrace.ReadWriteSpan) {
 	own, parent, kind := span.SpanContext(), localParent(ctx, span.Parent()), span.SpanKind()
 	added := &place{key: keyOf(own), source: p.sourceOf(span), span: span, name: span.Name(), role: roleSpan}
 	from, above := originOf(own), p.places.get(parent)
+	if standIn := standInFor(ctx); standIn != nil && standIn.visit.origin.visit == from.visit {
+		if standIn.key == added.key && added.succeed(standIn) {
+			p.places.put(added)
+			return
+		}
+		above, parent = standIn, standIn.span.SpanContext()
+	}
 	switch {
 	case above != nil && above.visit.origin.visit == from.visit && above.visit.enter():
 		added.visit, added.request = above.visit, above.request
 	case originOf(parent).visit == from.visit:
 		added.visit, added.role = p.lateVisit(own, added.source, added.name, span.StartTime()), roleTop
 	default:
-		if !parent.IsValid() {
-			p.checkServer(ctx, span)
-		}
 		// A span of any kind may continue a message's trace. No caller waits for it, so its failure is its own to fire.
 		isEntry := kind != trace.SpanKindServer || !from.isSigned
 		added.visit, added.role = p.newVisit(own.TraceID(), from.visit, from, added.source), either(isEntry, roleEntry, roleTop)
-		added.visit.begin(isEntry || from.isDelivery, span.StartTime(), p.bootMs(), number(parent.SpanID()), from.inbound.Text, added.name)
+		added.visit.begin(isEntry || from.isDelivery, span.StartTime(), p.bootMs(), number(parent.SpanID()), from.inbound.Text+from.inbound.Unchecked(), added.name)
 		if kind == trace.SpanKindServer {
 			added.request = added.key
 		}
@@ -125,12 +123,12 @@ func (p *Processor) lateVisit(span trace.SpanContext, source *otlp.Source, opera
 // OnEnd implements [sdktrace.SpanProcessor].
 func (p *Processor) OnEnd(span sdktrace.ReadOnlySpan) {
 	defer p.guard()
+	if open := p.places.get(span.SpanContext()); open != nil && open.holds(span) {
+		return
+	}
 	ended := p.places.take(keyOf(span.SpanContext()))
 	if ended == nil {
 		return
-	}
-	if watch := ended.watch.Load(); watch != nil {
-		watch.settle()
 	}
 	if ended.outer != nil {
 		p.passOutcome(span, ended)
@@ -138,8 +136,8 @@ func (p *Processor) OnEnd(span sdktrace.ReadOnlySpan) {
 	v := ended.visit
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if ended.failure != nil && span.Status().Code != codes.Error {
-		span = failedSpan{span, *ended.failure}
+	if ended.isRecorded = true; ended.failure != nil || ended.facts != nil {
+		span = amendedSpan{span, ended.failure, ended.facts}
 	}
 	ended.settleCalls(span)
 	v.records++
@@ -156,7 +154,6 @@ func (p *Processor) ForceFlush(ctx context.Context) error {
 func (p *Processor) Shutdown(ctx context.Context) error {
 	p.isShutDown.Store(true)
 	p.stop()
-	p.lookAtLeaving()
 	p.recordAbandoned()
 	return p.Link.Flush(ctx)
 }

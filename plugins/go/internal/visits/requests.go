@@ -1,8 +1,11 @@
 package visits
 
 import (
+	"cmp"
 	"fmt"
+	"net/http"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
@@ -19,8 +22,19 @@ const dyingTime = 10 * time.Second
 // Request is a request that this process is serving, as the HTTP and gRPC hooks see it.
 type Request struct {
 	processor *Processor
-	place     *place
+	first     *place
 }
+
+// place is that of the span which now stands for the request.
+func (r Request) place() *place {
+	if b := r.first.boundary.Load(); b != nil {
+		return cmp.Or(b.successor.Load(), r.first)
+	}
+	return r.first
+}
+
+// Span returns the request's own span.
+func (r Request) Span() trace.Span { return r.place().span }
 
 // RequestOf returns the open request that the span lies in.
 func (p *Processor) RequestOf(span trace.SpanContext) (_ Request, found bool) {
@@ -39,14 +53,23 @@ func (p *Processor) IsInRequest(span trace.SpanContext) bool {
 
 // Respond notes that the client has been sent some of the response.
 func (r Request) Respond(status int) {
-	r.place.responseStatus.Store(int32(status))
+	r.place().responseStatus.Store(int32(status))
+}
+
+// Progress notes a write, and whether the response still owes bytes of its Content-Length.
+func (r Request) Progress(owesMore bool) {
+	if owesMore {
+		r.place().writes.Add(1)
+	} else {
+		r.place().writes.Store(0)
+	}
 }
 
 // Trail returns the response's trail, or nothing. Only a caller inside the fleet is told of hosts.
 // The tracestate is the request's header, and the address is the one at which the request came in.
 func (r Request) Trail(tracestate, address string) string {
 	defer r.processor.guard()
-	v := r.place.visit
+	v := r.place().visit
 	if !v.origin.isSigned {
 		return trail.ParseDown(trail.Find(tracestate)).StrayReply(v.id.Trace)
 	}
@@ -55,37 +78,32 @@ func (r Request) Trail(tracestate, address string) string {
 	return v.origin.inbound.Reply(r.processor.Link.State().Crumb, v.served, address)
 }
 
-// Cancel notes that the client has given up before the response.
-func (r Request) Cancel() {
-	if r.place.visit.origin.isSigned {
-		// An inner request fires only if the agent takes it for a queue's delivery.
-		r.place.span.SetAttributes(attribute.Bool("backtrail.cancelled", true))
-	}
-	r.place.visit.mu.Lock()
-	defer r.place.visit.mu.Unlock()
-	if r.place.role == roleEntry {
-		r.place.role = roleCancelled
+// SetAttributes gives them to the request's own span, or to its record if the span has ended.
+func (r Request) SetAttributes(pairs ...attribute.KeyValue) {
+	request := r.place()
+	if request.span.SetAttributes(pairs...); !request.span.IsRecording() {
+		request.visit.mu.Lock()
+		defer request.visit.mu.Unlock()
+		request.facts = append(request.facts, pairs...)
 	}
 }
-
-// SetAttributes gives them to the request's own span.
-func (r Request) SetAttributes(pairs ...attribute.KeyValue) { r.place.span.SetAttributes(pairs...) }
 
 // Fail records the request as failed, even if the application has given its span the status OK, which the SDK keeps.
 func (r Request) Fail(errorType, message string) {
 	if errorType != "" {
-		r.place.span.SetAttributes(attribute.String("error.type", errorType))
+		r.SetAttributes(attribute.String("error.type", errorType))
 	}
-	r.place.span.SetStatus(codes.Error, message)
-	r.place.visit.mu.Lock()
-	defer r.place.visit.mu.Unlock()
-	r.place.failure = &sdktrace.Status{Code: codes.Error, Description: message}
+	request := r.place()
+	request.span.SetStatus(codes.Error, message)
+	request.visit.mu.Lock()
+	defer request.visit.mu.Unlock()
+	request.failure = &sdktrace.Status{Code: codes.Error, Description: message}
 }
 
 // Panic fails the request with a panic's value. Call it from a deferred function, which has the panic's stack.
 func (r Request) Panic(problem any) {
 	r.Fail("panic", fmt.Sprint(problem))
-	r.place.span.AddEvent("exception", trace.WithAttributes(
+	r.place().span.AddEvent("exception", trace.WithAttributes(
 		attribute.String("exception.type", fmt.Sprintf("%T", problem)),
 		attribute.String("exception.message", fmt.Sprint(problem)),
 		attribute.String("exception.stacktrace", string(debug.Stack())),
@@ -95,7 +113,7 @@ func (r Request) Panic(problem any) {
 // ExpectDeath keeps the visit open after its last span, so that the agent sees the process die in it.
 // If the process lives on, as after [runtime.Goexit], the visit ends later.
 func (r Request) ExpectDeath() {
-	if v := r.place.visit; v.enter() {
+	if v := r.place().visit; v.enter() {
 		time.AfterFunc(dyingTime, func() {
 			v.mu.Lock()
 			defer v.mu.Unlock()
@@ -105,9 +123,31 @@ func (r Request) ExpectDeath() {
 	}
 }
 
-type failedSpan struct {
+// amendedSpan has what the hooks have seen, and the SDK's span lacks.
+type amendedSpan struct {
 	sdktrace.ReadOnlySpan
-	status sdktrace.Status
+	failure *sdktrace.Status
+	facts   []attribute.KeyValue
 }
 
-func (s failedSpan) Status() sdktrace.Status { return s.status }
+func (s amendedSpan) Status() sdktrace.Status {
+	if own := s.ReadOnlySpan.Status(); s.failure == nil || own.Code == codes.Error {
+		return own
+	}
+	return *s.failure
+}
+
+// Events leaves out the abort by which a handler gives up a response that another side has cut off.
+func (s amendedSpan) Events() []sdktrace.Event {
+	return slices.DeleteFunc(slices.Clone(s.ReadOnlySpan.Events()), func(event sdktrace.Event) bool {
+		return s.failure == nil && slices.Contains(event.Attributes, attribute.String("exception.message", http.ErrAbortHandler.Error()))
+	})
+}
+
+func (s amendedSpan) Attributes() []attribute.KeyValue {
+	pairs := slices.Clone(s.ReadOnlySpan.Attributes())
+	for _, fact := range s.facts {
+		pairs = append(slices.DeleteFunc(pairs, func(pair attribute.KeyValue) bool { return pair.Key == fact.Key }), fact)
+	}
+	return pairs
+}

@@ -53,6 +53,9 @@ func (s Sampler) originFor(span sdktrace.SamplingParameters) string {
 	if !takesRequest && originOf(parent).visit != 0 {
 		return member
 	}
+	if standIn := standInFor(span.ParentContext); standIn != nil && standIn.key.trace == span.TraceID {
+		return standIn.visit.origin.String()
+	}
 	fresh := origin{visit: markedID()}
 	if s.MakesIDs && !parent.HasTraceID() {
 		// This visit ID shows that no host has an older record of the trace.
@@ -64,7 +67,11 @@ func (s Sampler) originFor(span sdktrace.SamplingParameters) string {
 			member = read.TraceState().Get(trail.Member)
 		}
 		fresh.inbound, fresh.isSigned = trail.ParseDown(member).Check(s.Processor.Link.State().Key, span.TraceID)
-		fresh.isDelivery = fresh.isSigned && slices.ContainsFunc(span.Attributes, showsDelivery)
+		isPushed := slices.ContainsFunc(span.Attributes, showsDelivery)
+		fresh.isDelivery = fresh.isSigned && isPushed
+		if fresh.isSigned || isPushed || span.Kind != trace.SpanKindServer {
+			fresh.inbound = trail.ParseDown(fresh.inbound.Text)
+		}
 	}
 	return fresh.String()
 }
@@ -78,6 +85,9 @@ type IDs struct {
 
 // NewIDs implements [sdktrace.IDGenerator].
 func (ids IDs) NewIDs(ctx context.Context) (id trace.TraceID, _ trace.SpanID) {
+	if own, isClaimed := claim(ctx); isClaimed {
+		return own.trace, own.span
+	}
 	if ids.Own == nil {
 		binary.BigEndian.PutUint64(id[:], rand.Uint64()<<32|trail.Mark<<16|trail.Mark)
 		binary.BigEndian.PutUint64(id[8:], rand.Uint64())
@@ -86,11 +96,16 @@ func (ids IDs) NewIDs(ctx context.Context) (id trace.TraceID, _ trace.SpanID) {
 	} else {
 		id, _ = ids.Own.NewIDs(ctx)
 	}
-	return id, ids.NewSpanID(ctx, id)
+	return id, markedSpanID()
 }
 
 // NewSpanID implements [sdktrace.IDGenerator].
-func (IDs) NewSpanID(context.Context, trace.TraceID) trace.SpanID { return markedSpanID() }
+func (IDs) NewSpanID(ctx context.Context, _ trace.TraceID) trace.SpanID {
+	if own, isClaimed := claim(ctx); isClaimed {
+		return own.span
+	}
+	return markedSpanID()
+}
 
 func markedSpanID() (id trace.SpanID) {
 	binary.BigEndian.PutUint64(id[:], markedID())

@@ -3,6 +3,7 @@ package visits
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"go.opentelemetry.io/otel"
@@ -19,6 +20,9 @@ const youngLooks = int(time.Second / agent.Interval)
 
 // innerLooks is when an inner request is marked too, since it may be a queue's delivery. Few last this long.
 const innerLooks = 5 * youngLooks
+
+// stalledLooks is how long a body may make no progress.
+const stalledLooks = 30 * youngLooks
 
 const probeName = "backtrail probe"
 
@@ -41,7 +45,6 @@ func (p *Processor) watch(ctx context.Context, provider *sdktrace.TracerProvider
 		p.Link.Maintain()
 		p.readBootClock()
 		p.checkGlobals(provider)
-		p.lookAtLeaving()
 		for _, open := range p.places.all() {
 			if open.looks++; open.looks > youngLooks {
 				p.lookAt(open)
@@ -76,6 +79,9 @@ func (p *Processor) lookAt(open *place) {
 		p.OnEnd(sketch)
 	}
 	isInner := open.visit.origin.isSigned && !open.visit.origin.isDelivery
+	if open.isStream && !isInner {
+		p.lookForStall(open)
+	}
 	if open.request != open.key || isInner && open.looks <= innerLooks || open.isStream {
 		return
 	}
@@ -86,6 +92,16 @@ func (p *Processor) lookAt(open *place) {
 	} else if name := open.span.Name(); name != open.name {
 		open.name = name
 		p.addChild(open.span, name, namingAttributes(open.span)...)
+	}
+}
+
+// lookForStall marks, once, a response that has begun and has stopped short of its Content-Length.
+func (p *Processor) lookForStall(open *place) {
+	if writes := open.writes.Load(); writes == 0 || writes != open.seenWrites {
+		open.seenWrites, open.stillLooks = writes, 0
+	} else if open.stillLooks++; open.stillLooks >= stalledLooks && !open.hasStalled {
+		open.hasStalled = true
+		p.addChild(open.span, open.span.Name(), append(slices.Clip(open.span.Attributes()), attribute.Bool("backtrail.stalled", true))...)
 	}
 }
 

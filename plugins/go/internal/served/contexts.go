@@ -1,0 +1,60 @@
+package served
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"reflect"
+)
+
+// Server returns the HTTP server that is serving the context's request, or nil.
+func Server(ctx context.Context) *http.Server {
+	server, _ := ctx.Value(http.ServerContextKey).(*http.Server)
+	return server
+}
+
+// WasCancelledByServer reports whether the HTTP server itself has cancelled the request, as it does when the connection
+// or stream ends. A middleware or a BaseContext can cancel it too, and that cuts nothing.
+func WasCancelledByServer(ctx context.Context) bool {
+	if ctx.Err() == nil {
+		return false
+	}
+	// The server's own context is the first that can be cancelled below the one that has the connection's address.
+	own, hasPassed := ctx, false
+	for depth := 0; ctx != nil && Server(ctx) != nil && depth < maxWrappers; depth++ {
+		outer := wrapped(ctx)
+		hasPassed = hasPassed || read[any](reflect.ValueOf(ctx), "key") == any(http.LocalAddrContextKey)
+		if !hasPassed && outer != nil && outer.Done() != ctx.Done() {
+			own = ctx
+		}
+		ctx = outer
+	}
+	return errors.Is(own.Err(), context.Canceled) && (ctx == nil || ctx.Err() == nil)
+}
+
+// IsUnderTimeoutHandler reports whether the writer is or wraps that of an [http.TimeoutHandler].
+func IsUnderTimeoutHandler(w http.ResponseWriter) bool {
+	for depth := 0; w != nil && depth < maxWrappers; depth++ {
+		if reflect.TypeOf(w).String() == "*http.timeoutWriter" {
+			return true
+		}
+		if outer, isWrapper := w.(interface{ Unwrap() http.ResponseWriter }); isWrapper {
+			w = outer.Unwrap()
+		} else {
+			w = wrapped(w)
+		}
+	}
+	return false
+}
+
+// HasOpenGRPCConnection reports whether the connection of the context's gRPC call is known to be open.
+func HasOpenGRPCConnection(ctx context.Context) bool {
+	for depth := 0; ctx != nil && depth < maxWrappers; ctx, depth = wrapped(ctx), depth+1 {
+		if connection, found := read[any](reflect.ValueOf(ctx), "val").(net.Conn); found {
+			raw := rawOf(connection)
+			return raw != nil && !isClosed(raw)
+		}
+	}
+	return false
+}

@@ -1,0 +1,100 @@
+// Overlay prepares the plug-in's hooks for this toolchain's net/http, and prints the file that go build's -overlay takes.
+//
+//	go build -overlay "$(go run backtrail/overlay)"
+package main
+
+import (
+	"crypto/sha256"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+//go:embed hooks.go.txt
+var hooks string
+
+// patch puts text after the one place in a file that has the anchor. None adds a line, so stack traces stay true.
+type patch struct{ file, anchor, text string }
+
+var patches = []patch{
+	{"roundtrip.go", "RoundTrip(req *Request) (*Response, error) {", "req = backtrailCall(req);"},
+	{"clientconn.go", "func (cc *ClientConn) RoundTrip(req *Request) (*Response, error) {", "req = backtrailCall(req);"},
+	{"server.go", "handler = globalOptionsHandler{}\n\t}", "; handler = backtrailServe(handler)"},
+	{"server.go", "type conn struct {", "backtrailCut backtrailCause;"},
+	{"server.go", "type response struct {", "backtrailEnd backtrailEnd;"},
+	{"server.go", "func (cr *connReader) handleReadErrorLocked(", "err error) { cr.backtrailNote(err); cr.backtrailReadError(err) }; func (cr *connReader) backtrailReadError("},
+	{"server.go", "w.c.werr = err", "; w.c.backtrailCut.note(err)"},
+	{"server.go", "\t\tw.finishRequest()", "; w.backtrailEnd.tell(c.werr)"},
+	{"h2_bundle.go", "type http2serverConn struct {", "backtrailCut backtrailCause;"},
+	{"h2_bundle.go", "type http2stream struct {", "backtrailCut backtrailCause; backtrailEnd backtrailEnd;"},
+	{"h2_bundle.go", "|| http2isClosedConnError(err)\n\t\tif clientGone {", "sc.backtrailCut.note(err);"},
+	{"h2_bundle.go", "\tdefault:\n\t\tif res.err != nil {", "sc.backtrailCut.note(err);"},
+	{"h2_bundle.go", "sc.writingFrameAsync = false\n\n\tif res.err != nil {", "sc.backtrailCut.note(res.err);"},
+	{"h2_bundle.go", "http2ConnectionError(http2ErrCodeProtocol))\n\t}\n\tif st != nil {", "st.backtrailCut.note(backtrailReset);"},
+	{"h2_bundle.go", "func (sc *http2serverConn) closeStream(st *http2stream, err error) {", "st.backtrailNote(err);"},
+	{"h2_bundle.go", "\trws.handlerDone = true\n\t", "rws.stream.backtrailEnd.tell(w.FlushError()) // In place of "},
+}
+
+func main() {
+	log.SetFlags(0)
+	path, err := prepare()
+	if err != nil {
+		// An empty -overlay would build without one, so this prints a file that is not there.
+		fmt.Println("backtrail-overlay-failed")
+		log.Fatal(err)
+	}
+	fmt.Println(path)
+}
+
+func prepare() (string, error) {
+	root, err := exec.Command("go", "env", "GOROOT").Output()
+	cache, cacheErr := os.UserCacheDir()
+	if err := errors.Join(err, cacheErr); err != nil {
+		return "", err
+	}
+	source := filepath.Join(strings.TrimSpace(string(root)), "src", "net", "http")
+	files, err := patched(source)
+	if err != nil {
+		return "", err
+	}
+	folder := filepath.Join(cache, "backtrail", fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, source, files))))
+	replaced := map[string]string{}
+	for name, text := range files {
+		replaced[filepath.Join(source, name)] = filepath.Join(folder, name)
+		err = errors.Join(err, write(filepath.Join(folder, name), []byte(text)))
+	}
+	// A map of strings can always be encoded.
+	list, _ := json.Marshal(map[string]any{"Replace": replaced})
+	path := filepath.Join(folder, "overlay.json")
+	return path, errors.Join(err, write(path, list))
+}
+
+func patched(source string) (map[string]string, error) {
+	files := map[string]string{"backtrail.go": hooks}
+	for _, p := range patches {
+		if files[p.file] == "" {
+			text, err := os.ReadFile(filepath.Join(source, p.file))
+			if err != nil {
+				return nil, err
+			}
+			files[p.file] = string(text)
+		}
+		if strings.Count(files[p.file], p.anchor) != 1 {
+			return nil, fmt.Errorf("the overlay does not fit this version of Go: %s must have %q once", p.file, p.anchor)
+		}
+		files[p.file] = strings.Replace(files[p.file], p.anchor, p.anchor+p.text, 1)
+	}
+	return files, nil
+}
+
+// write replaces the file in one step, since another build may be reading it.
+func write(path string, content []byte) error {
+	draft := fmt.Sprint(path, ".", os.Getpid())
+	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(draft, content, 0o644), os.Rename(draft, path))
+}
