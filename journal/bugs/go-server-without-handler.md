@@ -25,7 +25,9 @@ A probe then records nothing. A caller in the fleet gets a visit that lacks a re
 An HTTP/2 stream does not keep its request, so a probe there was still a loss. Its connection does keep the name of every header, and the plug-in now asks that connection's goroutine whether one was `traceparent`.
 Only Go 1.26's own server is asked, since another might panic at the question. Any other still reports the loss. The test is `TestAnHTTP2ProbeOfABareServerIsNoLoss`.
 
-## Still open
+## Fixed by the overlay
+
+[The overlay](../go-overlay.md) replaced the fixes above and their tests. The test is now `a_go_server_with_no_handler_is_in_its_callers_trace`. What follows was open until then.
 
 Over HTTP/2, one bare route beside wrapped ones is not noticed.
 

@@ -6,7 +6,8 @@ from contextlib import closing
 import grpc
 import pytest
 from clients import Curl, Leave, Listen, Outcome, target
-from fleet import Request, get, wait_for
+from conftest import NO_WAIT
+from fleet import ROOT, Fleet, Request, get, wait_for
 from services import COMMANDS, Service
 
 
@@ -202,6 +203,19 @@ def test_a_go_server_with_no_handler_is_in_its_callers_trace(fleet, peer, plan, 
         assert trace.counts["unwrapped"] == count
         # Nothing takes the message.
         assert trace.is_complete or plan == "publish"
+
+
+@pytest.mark.xdist_group("go without the overlay")
+@pytest.mark.parametrize(("wraps_all", "gaps"), [("", {"unverified"}), ("true", set())])
+def test_a_go_build_with_no_overlay_fires_and_vouches_only_if_it_wraps_all(tmp_path, wraps_all, gaps):
+    program = [ROOT / "target/go/cases-without-overlay"]
+    with (
+        closing(Fleet(tmp_path, 1, NO_WAIT)) as fleet,
+        closing(Service(fleet, 0, "plain", program, BACKTRAIL_WRAPS_ALL=wraps_all)) as plain,
+    ):
+        get(f"{plain}/ok")
+        trace = fleet.latest(get(f"{plain}/fail"), lambda trace: trace.gaps == gaps)
+        assert trace.stored["class"] == "error"
 
 
 @pytest.mark.xdist_group("java")

@@ -95,16 +95,16 @@ func claim(ctx context.Context) (_ spanKey, isClaimed bool) {
 }
 
 // succeed gives the place all that the stand-in had. It fails if the request is over.
-func (added *place) succeed(standIn *place) bool {
+func (open *place) succeed(standIn *place) bool {
 	b := standIn.boundary.Load()
 	standIn.visit.mu.Lock()
 	defer standIn.visit.mu.Unlock()
 	if b.isOver {
 		return false
 	}
-	added.visit, added.request, added.role, added.name = standIn.visit, added.key, standIn.role, standIn.name
-	added.responseStatus.Store(standIn.responseStatus.Load())
-	added.boundary.Store(b)
-	b.successor.Store(added)
+	open.visit, open.request, open.role, open.name = standIn.visit, open.key, standIn.role, standIn.name
+	open.responseStatus.Store(standIn.responseStatus.Load())
+	open.boundary.Store(b)
+	b.successor.Store(open)
 	return true
 }

@@ -1,0 +1,65 @@
+# Go: a visit begins at the server's boundary
+
+## The problem
+
+The plug-in saw only what `Handler` and `Transport` wrapped, and its host vouched all the same. A bare server passed for an outside API, and a bare client's callee was missing from a `complete` trace.
+Each earlier fix inferred a little more from outside: a walk of the stack, a search of the server's connections, headers parsed again from a read buffer, a watch on `httptrace`'s context key.
+Each made a new bug, as [this one](bugs/go-server-without-handler.md) shows, and eight known issues were left. Who had cut a response was [guessed](bugs/go-mistook-who-cut-a-response.md) too, from whether the server was stopping.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More inference | It cannot work. If a handler starts no span, no code of the plug-in's runs. |
+| `go:linkname` to `testHookServerServe` | Tried earlier. The linker refused it. |
+| `-toolexec` | Not built. It would also serve a toolchain inside `GOMODCACHE`, but it puts a program of ours around every compiler call. |
+| An overlay that wraps each server in `Handler` | A prototype. Eight of 61 tests failed, mostly because their stand-in servers were now traced. It also changed otelhttp's spans, and the old hooks counted a call twice. |
+| An overlay whose span only stands in | Chosen. |
+
+The overlay adds one file to net/http and makes 16 insertions in four of its files. None adds a line, so stack traces stay true. Each anchor must occur exactly once, or the build fails.
+The plug-in finds the hooks by a type assertion, so the same source builds without them.
+
+The boundary starts a stand-in span. The first middleware that reads the headers and starts a span takes the stand-in's ID and place, so a request has one span whatever traces it.
+The hooks also keep the first error of each connection and stream. That error gives `backtrail.ended_by`, and anything that it does not prove is `unknown`.
+
+## What was deleted
+
+`served/{callers,exchange,grpc,header,http1,http2}.go` and `visits/{hooks,leaving,servers}.go` went, with the stack walk, the reads of net/http's connections and streams, and each blame that rested on a stopping server.
+
+The plug-in did not shrink. Without tests and the cases' service it had 5,509 lines and has 5,623. Of those, 205 are the overlay.
+The same change added the watch for stalled bodies, the process's header, and the spool and signature for a start before the agent.
+Some reflection is left in `served`. It walks contexts and wrapped writers, to find gRPC's connection and a `TimeoutHandler`, and to learn who cancelled a request in a build with no overlay.
+
+The boundary's cost for each request was not measured. The figures for Go in docs/performance.md are from before it.
+
+## Labels that changed
+
+The 40 Go rows of the table of failures kept their classes and rules. These cases in the plug-in's own tests changed:
+
+| Case | Before | With the overlay | Without it |
+| --- | --- | --- | --- |
+| A gRPC stream is cut by `Stop` or its connection's age | error | undecided | undecided |
+| A gRPC client closes its whole connection during a stream | nothing | undecided | undecided |
+| `Close` cuts an HTTP/2 response | error | error | undecided |
+| An HTTP/2 client disconnects as its server stops | error | nothing | undecided |
+| Only the last chunk misses the `WriteTimeout`, in HTTP/1 | error | error | undecided |
+| A hijacked Unix socket is closed unanswered | nothing | undecided | undecided |
+
+## What is weaker without the overlay
+
+The aim was that such a build would record and fire as before. It falls short of that, because the deleted reads were what saw past `Handler`.
+
+- A 5xx, a panic or a delay in a middleware outside `Handler` is not seen. 0.7.0 fired for those.
+- A call with no `Transport` leaves no gap of its own, and a bare server passes on a trail that it copies.
+- A refused call is `unanswered` if the base of its `Transport` sets client hooks, as before.
+- A response that outlives a deadline which an outer middleware has lifted is flushed early, so it can lose its automatic `Content-Length`.
+
+So the build reports itself `unfit`, and its host is `unverified`. `BACKTRAIL_WRAPS_ALL=true` lifts that, on the operator's word alone.
+
+## Not handled
+
+- x/net's `h2c` serves a whole connection inside one request, so the boundary passes that request over and never sees its streams. They need `Handler`, and nothing notices if they lack it. x/net's own HTTP/2 client is unseen too.
+- Go refuses an overlay for a toolchain inside `GOMODCACHE`.
+- A URL that a middleware excludes gets the stand-in's span, since the boundary cannot tell an exclusion from no middleware.
+- A pool's worker that calls with no context belongs to no request that the plug-in can find (`a_go_workers_call_with_no_context_leaves_a_gap`).
+- The gap says `no_counts`, as for a stock SDK. Only the agent's log gives the cure.
