@@ -202,7 +202,7 @@ fn a_host_that_was_rebuilt_since_a_backup_has_its_name_again_after_the_restore()
     kill([store]);
     std::fs::remove_dir_all(site.dir.path().join("data")).unwrap();
     let store = site.start_store();
-    eventually(|| stores("restore saved"));
+    eventually(|| stores("restore saved --replace"));
     eventually(|| holds(key_of_till()? == key, "the backup's key keeps the name"));
     kill([second, coordinator, store]);
 }
@@ -226,7 +226,7 @@ fn a_restored_store_lists_the_certificates_that_running_nodes_got_after_the_back
     kill([store]);
     std::fs::remove_dir_all(site.dir.path().join("data")).unwrap();
     let store = site.start_store();
-    eventually(|| stores("restore saved"));
+    eventually(|| stores("restore saved --replace"));
     eventually(all_are_valid);
     kill([agent, coordinator, store]);
 }
