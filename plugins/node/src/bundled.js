@@ -25,17 +25,18 @@ const injections = { running: 0 };
 
 /**
  * Any other reading of an open span's state costs a stack trace.
- * @param {import("@opentelemetry/sdk-trace-base").Span} span
+ * @param {import("@opentelemetry/api").SpanContext} own The span's context. Its children keep it, so it must not keep the span.
+ * @param {import("./place.js").Place} place
  * @param {() => string | undefined} call Records a call, and returns its `tracestate`.
  */
-function watchBundledInjects(span, call) {
-  let state = span.spanContext().traceState;
+function watchBundledInjects(own, place, call) {
+  let state = own.traceState;
   const counting = () => Object.assign(Object.create(state ?? null), { serialize: () => call() ?? state?.serialize() ?? "" });
   /** @type {() => unknown} */
-  const get = () => (span.ended || injections.running > 0 || readerOf(get) !== "inject" ? state : counting());
+  const get = () => (place.span?.ended !== false || injections.running > 0 || readerOf(get) !== "inject" ? state : counting());
   /** @type {(given: typeof state) => void} */
   const set = (given) => void (state = given);
-  Reflect.defineProperty(span.spanContext(), "traceState", { get, set, enumerable: true, configurable: true });
+  Reflect.defineProperty(own, "traceState", { get, set, enumerable: true, configurable: true });
 }
 
 module.exports = { injections, watchBundledInjects };

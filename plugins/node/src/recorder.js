@@ -96,7 +96,7 @@ class Recorder {
     const isCall = kind === SpanKind.CLIENT || kind === SpanKind.PRODUCER;
     if (above?.isCopy && !isCall) native.setRole(place.slot, "entry");
     // A stock instrumentation's call uses the global propagator.
-    if (!isCall || !span.instrumentationScope.name?.startsWith("@opentelemetry/")) this.#watchInjects(span);
+    if (!isCall || !span.instrumentationScope.name?.startsWith("@opentelemetry/")) this.#watchInjects(own, place);
     if (place.visit && inbound && (takesRequest || (inbound.isParents && inbound.tracestate && !bare))) {
       giveExchange(place, takeExchange());
       if (place.exchange && takesRequest) endWithConnection(place.exchange, span);
@@ -108,9 +108,12 @@ class Recorder {
     return place;
   }
 
-  /** @param {Span} span */
-  #watchInjects(span) {
-    watchBundledInjects(span, guarded(() => this.call(trace.setSpan(ROOT_CONTEXT, span)), () => this.#link.countLoss()));
+  /**
+   * @param {import("@opentelemetry/api").SpanContext} own
+   * @param {Place} place
+   */
+  #watchInjects(own, place) {
+    watchBundledInjects(own, place, guarded(() => this.call(trace.setSpan(ROOT_CONTEXT, /** @type {Span} */ (place.span))), () => this.#link.countLoss()));
   }
 
   /**
@@ -154,7 +157,7 @@ class Recorder {
     Object.assign(bare, { span, origin: originOf(span.resource, span.instrumentationScope), tracestate: own.traceState?.serialize?.() ?? "" });
     new Placed(own, bare);
     nameVisit(own, bare);
-    this.#watchInjects(span);
+    this.#watchInjects(own, bare);
     takeExchange();
     answerTrail(exchange, String(exchange.request.headers.tracestate));
     return true;

@@ -95,6 +95,14 @@ for (const [name, rest, isEnded] of [
   });
 }
 
+test("an open span does not keep its ancestors that have ended", async () => {
+  const program = `${LEAKING.replace("const request", "let request")}
+    const parent = new WeakRef(request);
+    request = undefined;
+    setImmediate(() => (gc(), console.log(parent.deref() === undefined)));`;
+  assert.equal((await runAlone(program, "--expose-gc")).stdout, "true\n");
+});
+
 test("a_span_that_is_held_and_never_ended_makes_no_crash_of_an_exit", async () => {
   const { lines, rings } = await runAlone(`${LEAKING} process.exit();`);
   assert.deepEqual([outline(stampOf(lines.at(-1))), lines.at(-1).name, rings.includes("aborted")], [["span", "end 2"], "publish", true]);
