@@ -12,6 +12,8 @@ from opentelemetry.instrumentation.flask import FlaskInstrumentor
 from servers import answering, traced
 from werkzeug.serving import make_server
 
+from backtrail_opentelemetry import boundary
+
 
 def judged(sdk):
     """The name and the status of each span that the agent judges."""
@@ -26,12 +28,12 @@ def flask_app(sdk, **settings):
     return app
 
 
-def ask_werkzeug(app):
+def ask_werkzeug(app, headers=""):
     server = make_server("127.0.0.1", 0, app)
     serving = threading.Thread(target=server.handle_request)
     serving.start()
     with socket.create_connection(server.server_address) as client:
-        client.sendall(f"GET / HTTP/1.0\r\ntraceparent: {INBOUND['traceparent']}\r\n\r\n".encode())
+        client.sendall(f"GET / HTTP/1.0\r\n{headers}traceparent: {INBOUND['traceparent']}\r\n\r\n".encode())
         answer = client.makefile("rb").read()
     serving.join()
     server.server_close()
@@ -147,3 +149,26 @@ def test_a_body_that_owes_bytes_and_stops_is_reported_once(sdk, monkeypatch, hea
     sdk.processor.catch_up()
     noted = [span["name"] for span in sdk.recorded() if "backtrail.stalled" in str(span["attributes"])]
     assert noted == ["GET /label"] * stalls
+
+
+def test_a_websocket_that_an_outer_middleware_serves_gets_no_span(sdk):
+    def app(environ, start):
+        # This is how such a middleware tells Werkzeug that it has used the socket itself.
+        environ["werkzeug.socket"].sendall(b"HTTP/1.1 101 Switching Protocols\r\n\r\n")
+        raise ConnectionError
+
+    assert (ask_werkzeug(app, "upgrade: WebSocket\r\n"), judged(sdk)) == (101, [])
+
+
+@pytest.mark.parametrize("setting", ["^/$", "^http://rates/\\?probe"])
+def test_an_excluded_url_that_an_outer_middleware_answers_gets_no_span(sdk, monkeypatch, setting):
+    monkeypatch.setenv("OTEL_PYTHON_EXCLUDED_URLS", setting)
+    environ = {"REQUEST_METHOD": "GET", "PATH_INFO": "/", "QUERY_STRING": "probe", "HTTP_HOST": "rates"}
+    edge = boundary._Boundary(sdk.processor, sdk.tracer)
+    edge.wsgi(answers("503 Service Unavailable")(None), environ | {"wsgi.url_scheme": "http"}, lambda *_: None)
+    assert judged(sdk) == []
+
+
+def test_a_probe_that_an_outer_middleware_answers_shows_its_user_agent(sdk):
+    ask_werkzeug(answers("200 OK")(None), "user-agent: kube-probe/1.33\r\n")
+    assert "kube-probe/1.33" in str(sdk.recorded()[-1]["attributes"])

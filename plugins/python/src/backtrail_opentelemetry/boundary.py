@@ -69,14 +69,28 @@ def install(processor: Processor, tracer: Tracer) -> None:
 
 def start_request_span(tracer: Tracer, carrier: Mapping[str, Any], start_ns: int | None = None) -> Span:
     """A server's span for a WSGI environment or an ASGI scope."""
-    headers: dict[str, list[str]] = {}
-    if "REQUEST_METHOD" in carrier:
-        headers = {key[5:].lower(): [value] for key, value in list(carrier.items()) if key.startswith("HTTP_")}
-    for name, value in () if "REQUEST_METHOD" in carrier else carrier["headers"]:
-        headers.setdefault(name.decode("latin-1"), []).append(value.decode("latin-1"))
-    method = carrier.get("REQUEST_METHOD") or carrier["method"]
+    headers, method = _headers(carrier), carrier.get("REQUEST_METHOD") or carrier["method"]
     attributes = {"http.request.method": method if method in _METHODS else "_OTHER", "url.path": _path(carrier)}
+    if "user-agent" in headers:
+        attributes["user_agent.original"] = headers["user-agent"][0]
     return tracer.start_span("HTTP", propagate.extract(headers, Context()), SpanKind.SERVER, attributes, None, start_ns)
+
+
+def _headers(carrier: Mapping[str, Any]) -> dict[str, list[str]]:
+    if "REQUEST_METHOD" in carrier:
+        pairs = list(carrier.items())
+        return {key[5:].lower().replace("_", "-"): [value] for key, value in pairs if key.startswith("HTTP_")}
+    headers: dict[str, list[str]] = {}
+    for name, value in carrier["headers"]:
+        headers.setdefault(name.decode("latin-1"), []).append(value.decode("latin-1"))
+    return headers
+
+
+def _addresses(carrier: Mapping[str, Any]) -> tuple[str, ...]:
+    """An instrumentation looks for its exclusions in the path or in the whole URL, with or without the query."""
+    scheme, host = carrier.get("wsgi.url_scheme") or carrier.get("scheme"), _headers(carrier).get("host", [""])[0]
+    url, query = f"{scheme}://{host}{carrier.get('SCRIPT_NAME', '')}{_path(carrier)}", carrier.get("QUERY_STRING")
+    return _path(carrier), url, f"{url}?{query}" if query else url
 
 
 def _path(carrier: Mapping[str, Any]) -> str:
@@ -99,8 +113,8 @@ class _Boundary:
 
     def _start_span(self, request: _Request) -> None:
         """Only the first caller takes the request from `_unseen`."""
-        is_first, path = _unseen.pop(request, False) is None, _path(request.carrier)
-        if is_first and not any(re.search(url, path) for url in self._exclusions):
+        is_first, addresses = _unseen.pop(request, False) is None, _addresses(request.carrier)
+        if is_first and not any(re.search(url, address) for url in self._exclusions for address in addresses):
             request.own = start_request_span(self._tracer, request.carrier, request.start_ns)
 
     @guarded
@@ -144,6 +158,9 @@ class _Boundary:
         span.end()
 
     def wsgi(self, app: _Wsgi, environ: dict[str, Any], start_response: Any) -> Iterable[bytes]:
+        if environ.get("HTTP_UPGRADE", "").lower() == "websocket":
+            # Its library uses the socket itself, and ends a sound exchange by an exception or a special body.
+            return app(environ, start_response)
         request = self._begin(environ)
 
         def start(status: str, *args: Any, **kwargs: Any) -> Any:
