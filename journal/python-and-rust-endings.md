@@ -40,3 +40,6 @@ Wrapping the application as the server loads it failed on paper: gunicorn's aioh
 ## A folder before any agent
 
 A process now makes the agent's folder if there is none. In a container with no mount that folder is private, so doing only that would have lost spans that the stock exporter used to deliver. When the agent names another folder, the process reads its own ring and sends the spans.
+
+That still lost every span of a process whose endpoint is a Collector. No agent ever answered, nobody read the ring, and the exporter's spans had the stamp `copy`, which an agent ignores. Python and Node now make no folder once the endpoint has answered 404 or in another protocol. A closed connection was tried as evidence too, but a proxy before an agent that is down does the same.
+Two costs remain. A process that starts before its Collector still makes the folder. And with no agent at all, each process leaves a ring there: three runs of 30,000 spans left 22 MB.

@@ -32,8 +32,8 @@ const ASKING_WORKER = `
     Atomics.store(done, 0, 1);
     Atomics.notify(done, 0);
   };
-  const read = (response) => response.statusCode === 200 ? text(response).then(finish, () => finish("")) : finish("");
-  require("node:http").get(url, { headers, agent: false, signal: AbortSignal.timeout(${TIMEOUT_MS}) }, read).on("error", () => finish(""));
+  const read = (response) => response.statusCode === 200 ? text(response).then(finish, () => finish("")) : finish(response.statusCode === 404 ? false : "");
+  require("node:http").get(url, { headers, agent: false, signal: AbortSignal.timeout(${TIMEOUT_MS}) }, read).on("error", ({ code }) => finish(/^HPE_/.test(code) ? false : ""));
 `;
 
 /** The agent has read a request, and will never take it. */
@@ -104,7 +104,7 @@ function ask(address) {
 /**
  * The same through a worker thread, for a process that may begin its work before its event loop runs.
  * @param {string} address
- * @returns {string} Empty if no agent answers.
+ * @returns {string | false} Empty if no agent answers, and false if the answer is one that no agent gives.
  */
 function askAndWait(address) {
   const [done, { port1, port2: port }] = [new Int32Array(new SharedArrayBuffer(4)), new MessageChannel()];

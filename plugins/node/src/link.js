@@ -26,6 +26,8 @@ const HEARTBEAT_TRACE = "f".repeat(32);
 class Link {
   /** @type {[crumb: string, key: string] | undefined} The agent's crumb and the fleet's key for trails, once it has answered. */
   #introduction;
+  /** The endpoint has answered as no agent does. It may be a Collector, which passes the exporter's spans on. */
+  #isMisdirected = false;
   #hooks;
   #folder = resolve(process.env.BACKTRAIL_DATA_DIR || "/dev/shm/backtrail", "rings");
   /** @type {Outlet | undefined} The one in the agent's folder. */
@@ -55,7 +57,9 @@ class Link {
     this.#hooks = hooks;
     setInterval(() => this.#tick(), INTERVAL_MS).unref();
     try {
-      this.#meetAgent(agent.askAndWait(address));
+      const answer = agent.askAndWait(address);
+      if (answer === false) this.#isMisdirected = true;
+      else this.#meetAgent(answer);
     } catch {
       // The tick asks again, and warns.
     }
@@ -70,7 +74,7 @@ class Link {
     if (!this.#ring && !this.#introduction) {
       try {
         // The agent is down, or has yet to start. It will read its folder when it is up.
-        mkdirSync(this.#folder, { recursive: true, mode: 0o700 });
+        if (!this.#isMisdirected) mkdirSync(this.#folder, { recursive: true, mode: 0o700 });
       } catch {
         // The spans are then left to the SDK's exporter.
       }

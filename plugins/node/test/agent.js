@@ -12,7 +12,7 @@ const { spansOf, stampOf } = require("./otlp.js");
 const OWN = "OWNOWNOWNOWN";
 const { key: KEY } = require("../../../docs/trail-vectors.json");
 
-/** `agent.up[0] = 0` makes it answer 503, and `agent.received()` gives the spans that were posted to it. */
+/** `agent.up[0] = 0` makes it answer 503, and 404 makes it answer that. `agent.received()` gives the spans that were posted to it. */
 async function startAgent({ mounted = true, token } = {}) {
   const dataDir = fs.mkdtempSync(join(tmpdir(), "backtrail-"));
   const [rings, up] = [join(dataDir, "rings"), new Int32Array(new SharedArrayBuffer(4)).fill(1)];
@@ -70,6 +70,7 @@ if (!isMainThread) {
   const spans = [];
   const server = require("node:http").createServer(async (request, response) => {
     if (request.headers.authorization !== token) return response.writeHead(401).end();
+    if (up[0] === 404) return response.writeHead(404).end();
     // The SDK's own exporter sends JSON.
     const read = request.headers["content-type"] === "application/json" ? (json) => JSON.parse(json).resourceSpans.flatMap((each) => each.scopeSpans[0].spans) : spansOf;
     const body = request.method === "POST" && (await buffer(request).then(read).catch(() => null));

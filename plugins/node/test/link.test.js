@@ -48,6 +48,12 @@ test("with no agent and no folder, the plug-in makes the folder and its ring", a
   assert.ok(link.outlet() && ringsIn(agent.rings).length === 1);
 });
 
+test("a process whose endpoint is a Collector makes no folder, and leaves its spans to the exporter", async (t) => {
+  const { agent, link } = await start(t, { up: 404 });
+  fs.rmdirSync(agent.rings);
+  assert.deepEqual([link.outlet(), fs.existsSync(agent.rings)], [undefined, false]);
+});
+
 test("with no agent and no way to make a folder, spans are left to the exporter", async (t) => {
   const { agent, link } = await start(t, { up: 0 });
   fs.rmdirSync(agent.rings);

@@ -56,6 +56,15 @@ def test_with_no_agent_and_a_folder_that_cannot_be_made_spans_are_left_to_the_ex
     assert link.outlet() is None
 
 
+@pytest.mark.parametrize("answer", [b"HTTP/1.0 404 Not Found\r\n\r\n", bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])])
+def test_a_process_whose_endpoint_is_a_collector_makes_no_folder_and_leaves_its_spans_to_the_exporter(
+    sdk, agent, monkeypatch, answer
+):
+    monkeypatch.setattr(agent.RequestHandlerClass, "do_GET", lambda handler: handler.wfile.write(answer))
+    agent.rings.rmdir()
+    assert (link_to(sdk, agent).outlet(), agent.rings.exists()) == (None, False)
+
+
 @pytest.mark.parametrize("is_agents", [True, False])
 def test_a_process_that_starts_before_any_agent_makes_the_folder_and_sends_what_no_agent_reads_there(
     sdk, agent, monkeypatch, is_agents

@@ -64,6 +64,10 @@ class _Unauthorized(http.client.HTTPException):
     """The agent has answered 401."""
 
 
+class _NotFound(http.client.HTTPException):
+    """The endpoint has answered 404."""
+
+
 class Link:
     """One process's link. A forked child makes its own from its parent's."""
 
@@ -74,6 +78,8 @@ class Link:
         self.pid = os.getpid()
         #: The agent's crumb and the fleet's key for trails, once the agent has answered.
         self._introduction: tuple[str, str] | None = parent._introduction if parent else None
+        #: The endpoint has answered as no agent does. It may be a Collector, which passes the exporter's spans on.
+        self._is_misdirected: bool = parent._is_misdirected if parent else False
         #: The outlet in the agent's folder.
         self.ring: Outlet | None = None
         self._address, self._tracer, self._hub, self._on_agent = address, tracer, hub, on_agent
@@ -128,9 +134,10 @@ class Link:
             self._start_thread()
         if self.ring is None and self._introduction is None:
             # The agent is down, or has yet to start. It will read its folder when it is up.
-            with contextlib.suppress(OSError):
-                self._folder.parent.mkdir(0o700, parents=True, exist_ok=True)
-                self._folder.mkdir(0o700, exist_ok=True)
+            if not self._is_misdirected:
+                with contextlib.suppress(OSError):
+                    self._folder.parent.mkdir(0o700, parents=True, exist_ok=True)
+                    self._folder.mkdir(0o700, exist_ok=True)
             self._attach(self._folder)
             return self.ring
         return self.ring or self._relayed_outlet()
@@ -177,6 +184,7 @@ class Link:
                 self.outbox.send(lambda body: self._request("POST", "/v1/traces", body))
             except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
                 self._introduction_expires, self.outbox.agent = 0.0, None
+                self._is_misdirected |= type(error) in (_NotFound, http.client.BadStatusLine)
                 if isinstance(error, _Unauthorized):
                     self._warn(_UNAUTHORIZED, self._address)
                 else:
@@ -244,7 +252,7 @@ class Link:
         if response.status == 401:
             raise _Unauthorized
         if response.status != 200:
-            failure = Refusal if response.status in (400, 413) else http.client.HTTPException
+            failure = {400: Refusal, 404: _NotFound, 413: Refusal}.get(response.status, http.client.HTTPException)
             raise failure(f"{method} {path} answered {response.status}")
         self.outbox.agent = peer
         return content
