@@ -134,7 +134,7 @@ fn a_stop_keeps_the_pool_and_only_leaving_says_goodbye() {
     let coordinator = coordinator(Duration::ZERO, Default::default(), move |event| match event {
         Seen::Trace(trace, stream, _) => sender.send(Some((trace, spans(stream)))).unwrap(),
         Seen::Goodbye => sender.send(None).unwrap(),
-        Seen::Progress | Seen::Status => {}
+        Seen::Offer(..) | Seen::Progress | Seen::Status => {}
     });
     let mute = TcpListener::bind("127.0.0.1:0").unwrap();
     let start = |coordinator| AgentProcess::start(THIS_TEST, folder.path(), coordinator, &["--pool-size=1MiB"]);
@@ -174,7 +174,7 @@ fn collected_before_goodbye(this_test: &str, work: impl FnOnce(&Path)) -> Vec<Tr
     let coordinator = coordinator(Duration::ZERO, Default::default(), move |event| match event {
         Seen::Trace(trace, ..) => sender.send(Some(trace)).unwrap(),
         Seen::Goodbye => sender.send(None).unwrap(),
-        Seen::Progress | Seen::Status => {}
+        Seen::Offer(..) | Seen::Progress | Seen::Status => {}
     });
     let mut agent = AgentProcess::start(&[this_test], folder.path(), coordinator, &["--pool-size=1MiB"]);
     agent.wait_until_ready();
@@ -438,7 +438,12 @@ fn a_superseded_agent_goes_on_though_a_request_to_it_is_half_sent() {
 #[test]
 fn visits_that_are_open_in_an_older_copy_fire_no_error() {
     become_agent_if_asked();
-    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, Default::default(), |_| {}));
+    let (folder, (sender, offers)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+    let coordinator = coordinator(Duration::ZERO, Default::default(), move |event| {
+        if let Seen::Offer(trace, is_undecided) = event {
+            _ = sender.send((trace, is_undecided));
+        }
+    });
     let start = || {
         let agent = AgentProcess::start(
             &["visits_that_are_open_in_an_older"],
@@ -464,7 +469,12 @@ fn visits_that_are_open_in_an_older_copy_fire_no_error() {
     drop(recorder);
     eventually("the process has ended", || agent.metric("rings") == 0.0);
     let fired = ["error", "slow"].map(|class| agent.metric(&format!("triggers_fired_total{{class=\"{class}\"}}")));
-    assert_eq!(fired, [1.0; 2], "one crash, and one outcome that the copy lacks");
+    assert_eq!(fired, [2.0, 0.0], "one crash, and one outcome that the copy lacks");
+    let mut is_undecided = HashMap::new();
+    while is_undecided.len() < 2 {
+        is_undecided.extend([offers.recv_timeout(Duration::from_secs(60)).unwrap()]);
+    }
+    assert!(!is_undecided[&open.trace_id()] && is_undecided.values().any(|&it| it), "only the crash is an error");
     drop(open);
 }
 

@@ -127,6 +127,8 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 pub enum Seen<'a> {
     /// A trace's Span records, and whether any of it was evicted.
     Trace(TraceId, &'a [u8], bool),
+    /// A trigger's trace, and whether it is undecided.
+    Offer(TraceId, bool),
     Goodbye,
     Progress,
     Status,
@@ -210,7 +212,9 @@ fn serve(
         input.extend_from_slice(&chunk[..len]);
         let used = uplink::receive(&mut codec, &input, |received| match received {
             Received::Message(ToCoordinator::Offer(offer)) => match offer.reason {
-                OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger, .. } => {
+                ref reason @ (OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger, .. }) => {
+                    let is_undecided = matches!(reason, OfferReason::Fired { cause, .. } if cause.is_undecided);
+                    seen(Seen::Offer(offer.trace, is_undecided));
                     tickets += 1;
                     replies.push(ToAgent::OffersRead(tickets));
                     collections.insert(Ticket(tickets), (offer.trace, trigger, Vec::new(), 0));

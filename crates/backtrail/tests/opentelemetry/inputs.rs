@@ -131,12 +131,12 @@ async fn a_rejected_span_costs_no_other_leaves_a_gap_and_still_fires() {
         assert_eq!(answer["partialSuccess"]["rejectedSpans"], "2");
         for (id, count, has_gap) in [(child, 1, true), (entry, 0, true), (good, 1, false)] {
             let trace = cluster.stored(&id).await;
-            assert_eq!((spans(&trace).len(), gaps(&trace).contains(&"evicted host-1".into())), (count, has_gap));
+            assert_eq!((spans(&trace).len(), gaps(&trace).contains(&"unrecorded host-1".into())), (count, has_gap));
         }
     }
     let id = new_id();
     cluster.send("host-1", request(&"x".repeat(1 << 20), &[span(&id, 1)])).await;
-    assert!(gaps(&cluster.stored(&id).await).contains(&"evicted host-1".into()));
+    assert!(gaps(&cluster.stored(&id).await).contains(&"unrecorded host-1".into()));
 }
 
 #[tokio::test]
