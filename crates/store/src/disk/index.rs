@@ -5,7 +5,7 @@
 //! built again from the log.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -76,6 +76,7 @@ pub struct Index {
 impl Index {
     pub fn open(dir: &Path, cache: Arc<Cache>) -> io::Result<(Self, Progress)> {
         check_manifest(dir)?;
+        check_tables(dir)?;
         let (sequence, forget) = (SequenceNumberCounter::default(), Forget::default());
         let config = lsm_tree::Config::new(dir, sequence.clone(), SequenceNumberCounter::default());
         let config = config.use_cache(cache).with_compaction_filter_factory(Some(Arc::new(forget.clone())));
@@ -308,6 +309,30 @@ fn check_manifest(dir: &Path) -> io::Result<()> {
     let (version, rest) = current.split_first_chunk().ok_or_else(damaged)?;
     let manifest = std::fs::read(dir.join(format!("v{}", u64::from_le_bytes(*version))))?;
     if rest.starts_with(&xxh3_128(&manifest).to_le_bytes()) { Ok(()) } else { Err(damaged()) }
+}
+
+/// The library reserves memory for a table's list of sections before it checks the list. A damaged count could so abort the
+/// process at every start. A file with no trailer is left to the library, which deletes one that a crash has cut short.
+fn check_tables(dir: &Path) -> io::Result<()> {
+    /// A magic number and two format bytes, and then the list's checksum, its place and its length.
+    const TRAILER: usize = 6 + 16 + 8 + 8;
+    const MOST_LIST_BYTES: u64 = 4096;
+    for table in std::fs::read_dir(dir.join("tables")).into_iter().flatten() {
+        let mut file = std::fs::File::open(table?.path())?;
+        let (start, mut tail) = (file.metadata()?.len().saturating_sub(MOST_LIST_BYTES), Vec::new());
+        file.seek(SeekFrom::Start(start))?;
+        file.read_to_end(&mut tail)?;
+        let Some((before, trailer)) = tail.split_last_chunk::<TRAILER>().filter(|(_, it)| it.starts_with(b"SFA!"))
+        else {
+            continue;
+        };
+        let place = u64::from_le_bytes(trailer[22..30].try_into().expect("it has eight bytes"));
+        let list = place.checked_sub(start).and_then(|offset| before.get(offset as usize..));
+        if list.is_none_or(|list| xxh3_128(list).to_le_bytes() != trailer[6..22]) {
+            return Err(io::Error::other("a table's list of sections is damaged"));
+        }
+    }
+    Ok(())
 }
 
 /// Drops the keys that a horizon forgets.
