@@ -10,8 +10,10 @@ Once, a rollback past a restore did the same with no new host.
 A MAC on each commit, made by its shard's leader, needs the secret on every node. Only the layout reaches them all, and memos carry that to the hosts. A store node's signature would be lost with that node's key.
 
 **Fix.** The fleet's leader puts one MAC on a memo's cluster, commits and former clusters. Its secret is drawn before the cluster is named, and lies in the fleet's log, so backups and old folders have it.
-A coordinator that cannot trust a memo's signer asks for the MAC again, and compares. The wait for a trusted memo, and the rule that untrusted ones count once, are gone.
+A coordinator that cannot trust a memo's signer asks for the MAC again, and compares.
 
-**Cost.** One call for each memo, at most eight a second for each coordinator, and 32 bytes. A memo has no MAC before cluster version 12, or if the leader took over 250 ms, and then dies with its signer's key. A stolen store folder can cause needless doubts.
+**Cost.** One call for each memo, at most eight a second for each coordinator, and 32 bytes. Once the version is raised, a memo with no MAC dies with its signer's key: one from before the raise, or one for which the leader took over 250 ms. A stolen store folder can cause needless doubts.
 
-**Tests.** `a_fresh_memo_does_not_silence_the_witnesses_of_a_rollback` and `a_memo_that_a_host_has_altered_shows_nothing`.
+**A wrong turn.** The fix first deleted the former rule, by which untrusted memos count once if no trusted one comes. A store that is not yet raised, or that goes back to before its raise, has no secret, so it then heeded no revoked signer at all. The former rule stays for those stores.
+
+**Tests.** `a_revoked_signers_memo_shows_a_rollback_before_the_cluster_version_is_raised`, `a_fresh_memo_does_not_silence_the_witnesses_of_a_rollback` and `a_memo_that_a_host_has_altered_shows_nothing`.

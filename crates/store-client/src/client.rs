@@ -4,6 +4,7 @@ mod drafts;
 mod holders;
 mod memos;
 mod priors;
+mod untrusted;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

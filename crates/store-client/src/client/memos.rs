@@ -31,6 +31,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::untrusted::Untrusted;
 use super::{Shared, StoreClient};
 use crate::Group;
 use crate::beat::BEAT;
@@ -43,7 +44,7 @@ use crate::view::Commit;
 /// The fleet's group commits hosts' statuses all the time, so a memo with no other news is made only this often.
 const QUIET_PERIOD: Duration = Duration::from_secs(2);
 /// Agents that run have dialled a new coordinator by then.
-const FIRST_MEMO_WAIT: Duration = Duration::from_millis(2500);
+pub(super) const FIRST_MEMO_WAIT: Duration = Duration::from_millis(2500);
 const PATIENCE: Duration = Duration::from_secs(2);
 const MOST_PROVEN_AT_ONCE: usize = 256;
 
@@ -114,8 +115,9 @@ struct State {
     commits: BTreeMap<ClusterId, Commits>,
     /// For each recalled cluster, its layout's version and its [`Contents::former`].
     lineages: BTreeMap<ClusterId, (u64, BTreeSet<ClusterId>)>,
-    /// The endorsed memos whose signer is not trusted, until the store has been asked about them.
+    /// The memos whose signer is not trusted, until the store has been asked about them.
     unproven: Vec<Contents>,
+    untrusted: Untrusted,
 }
 
 impl State {
@@ -127,9 +129,11 @@ impl State {
         commits.0.into_iter().for_each(|(group, all)| all.into_iter().for_each(|commit| known.add(group, commit)));
     }
 
-    /// Gives the cluster's groups a commit to account for, if a restored cluster has come after it.
+    /// Gives the cluster's groups the commits to account for that come from no believed memo of its own.
     fn add_other_commits(&mut self, layout: &Layout) {
         let known = self.commits.entry(layout.cluster).or_default();
+        let untrusted = self.untrusted.take_due().into_iter().filter(|((cluster, _), _)| *cluster == layout.cluster);
+        untrusted.for_each(|((_, group), commit)| known.add(group, commit));
         let present = layout.cluster;
         let later = self.lineages.extract_if(.., |cluster, (_, former)| {
             !cluster.is_trial() && (cluster.replaces(present) || former.contains(&present))
@@ -205,7 +209,8 @@ impl Shared {
             let memo = async { self.make_memo(&*layout?, &mut made, &security).await }.await;
             {
                 let mut state = self.memos.state.lock();
-                state.present = memo.filter(|_| state.unread.is_empty() && state.unproven.is_empty());
+                let is_waiting = !state.unread.is_empty() || !state.unproven.is_empty() || state.untrusted.is_waiting();
+                state.present = memo.filter(|_| !is_waiting);
             }
             timeout(BEAT / 2, self.memos.arrival.notified()).await.ok();
         }
@@ -222,10 +227,12 @@ impl Shared {
             if is_trusted {
                 self.view.recall(&contents.layout);
                 self.memos.first_wait.cancel();
-                self.memos.state.lock().believe(contents);
+                let mut state = self.memos.state.lock();
+                state.untrusted = Untrusted::Closed;
+                state.believe(contents);
             } else {
                 throttled!(warn, "the signer of an agent's memo of the store is not trusted");
-                self.memos.state.lock().unproven.extend(Some(contents).filter(|it| it.endorsement.is_some()));
+                self.memos.state.lock().unproven.push(contents);
             }
         }
     }
@@ -240,7 +247,15 @@ impl Shared {
     /// Believes the unproven memos that the store has endorsed. Those about which it cannot be asked stay.
     async fn prove_memos(&self, layout: &Layout) {
         let some: Vec<_> = {
-            let unproven = &mut self.memos.state.lock().unproven;
+            let State { unproven, untrusted, .. } = &mut *self.memos.state.lock();
+            if layout.cluster_version < ENDORSES_SINCE {
+                for Contents { layout, commits, .. } in unproven.drain(..) {
+                    for (group, all) in commits.0 {
+                        all.into_iter().for_each(|commit| untrusted.add(layout.cluster, group, commit));
+                    }
+                }
+            }
+            unproven.retain(|contents| contents.endorsement.is_some());
             unproven.split_off(unproven.len().saturating_sub(MOST_PROVEN_AT_ONCE))
         };
         let answers = join_all(some.iter().map(|contents| self.endorse(layout, contents))).await;

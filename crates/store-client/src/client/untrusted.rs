@@ -1,4 +1,4 @@
-//! Memos whose signer is not trusted, as after its key was revoked.
+//! Memos whose signer is not trusted, as after its key was revoked, while the store's cluster version is too early to endorse any.
 //!
 //! They may be the only witnesses of a rollback, and they may be forged. So they count only if no trusted memo comes, once in a
 //! process, and only to have the store check one commit of each group. A forgery can so cause a doubt, and nothing else.

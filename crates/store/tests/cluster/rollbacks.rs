@@ -217,7 +217,13 @@ async fn folders_that_are_put_back_after_restores_deny_no_trace_of_the_restored_
 
 /// A store that was rolled back, a new coordinator, and a memo of the lost commits whose signer is not trusted.
 async fn roll_back_and_revoke() -> (Cluster, Writer, bytes::Bytes) {
-    let mut cluster = Cluster::plan(1, |_| {});
+    let cluster = Cluster::plan(1, |_| {});
+    backtrail_store::bootstrap(&cluster.data(0), &cluster.address(0), &cluster.addresses(), 1).unwrap();
+    roll_back_and_revoke_in(cluster).await
+}
+
+/// The same, for nodes that have their folders and are yet to run.
+async fn roll_back_and_revoke_in(mut cluster: Cluster) -> (Cluster, Writer, bytes::Bytes) {
     let issue = |authority: &str, role: Role| {
         let (dir, folder) = (cluster.dir.path().join(authority), cluster.dir.path().join(authority).join(role.name()));
         Authority::open_or_create(&dir).unwrap().issue(role, None, &[], &folder).unwrap();
@@ -226,18 +232,22 @@ async fn roll_back_and_revoke() -> (Cluster, Writer, bytes::Bytes) {
     let (store, former) = (issue("present", Role::Store), issue("former", Role::Coordinator));
     let config = NodeConfig { tls_dir: issue("present", Role::Coordinator), ..NodeConfig::default() };
     let (stores, old) = (cluster.addresses(), cluster.dir.path().join("old"));
-    cluster.stores[0].config.node.tls_dir = store;
-    backtrail_store::bootstrap(&cluster.data(0), &stores[0], &stores, 1).unwrap();
-    cluster.run(0);
+    let all = Vec::from_iter(0..stores.len());
+    for &node in &all {
+        cluster.stores[node].config.node.tls_dir = store.clone();
+        cluster.run(node);
+    }
     Writer::with_config(&stores, &config).memo().await;
-    cluster.stop(0).await;
-    copy(&cluster.data(0), &old);
-    cluster.run(0);
+    for &node in &all {
+        cluster.stop(node).await;
+        copy(&cluster.data(node), &old.join(node.to_string()));
+    }
+    all.iter().for_each(|&node| cluster.run(node));
     Writer::with_config(&stores, &config).store(3).await;
     let memo = Writer::with_config(&stores, &config).memo().await;
-    cluster.crash(0).await;
-    copy(&old, &cluster.data(0));
-    cluster.run(0);
+    cluster.crash_together(&all).await;
+    all.iter().for_each(|&node| copy(&old.join(node.to_string()), &cluster.data(node)));
+    all.iter().for_each(|&node| cluster.run(node));
 
     let [present, former] =
         [&config.tls_dir, &former].map(|dir| Security::new(dir.as_deref(), Role::Coordinator).unwrap());
@@ -256,6 +266,15 @@ async fn a_memo_whose_signer_is_no_longer_trusted_still_shows_a_rollback() {
     writer.client.recall(memo);
     until("the roster is in doubt", async || doubts_the_roster(&mut writer).await).await;
     writer.store(3).await;
+}
+
+#[tokio::test]
+async fn a_revoked_signers_memo_shows_a_rollback_before_the_cluster_version_is_raised() {
+    let (_turn, cluster, _) = crate::upgrade::released("0.7.0");
+    let (_cluster, mut writer, memo) = roll_back_and_revoke_in(cluster).await;
+    assert!(!doubts_the_roster(&mut writer).await);
+    writer.client.recall(memo);
+    until("the roster is in doubt", async || doubts_the_roster(&mut writer).await).await;
 }
 
 #[tokio::test]

@@ -68,7 +68,8 @@ fn unpack(cluster: &Cluster, name: &str) -> Vec<(Value, String)> {
     answers.into_iter().map(|(path, old)| (lasting(&path, old), path)).collect()
 }
 
-async fn opens_whole(name: &str) {
+/// That version's nodes, yet to run, with its answers. Keep the file while they run.
+pub fn released(name: &str) -> (File, Cluster, Vec<(Value, String)>) {
     let version = name.split('-').next().unwrap();
     // The nodes' addresses are part of the stored data, so test runs on one machine take turns.
     let turn = File::create(std::env::temp_dir().join(format!("backtrail-upgrade-{version}.lock"))).unwrap();
@@ -78,7 +79,11 @@ async fn opens_whole(name: &str) {
     for (store, port) in cluster.stores.iter_mut().zip(7430..) {
         (store.config.advertise, store.config.peers) = (Some(format!("127.{version}:{port}")), Vec::new());
     }
+    (turn, cluster, answers)
+}
 
+async fn opens_whole(name: &str) {
+    let (_turn, mut cluster, answers) = released(name);
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
     for node in 0..3 {
