@@ -115,6 +115,11 @@ fn a_revision_is_cleared_once_no_gap_may_be_the_silent_hosts_and_nothing_else_ha
         let gaps = [Gap { host, reason, cause, detail: "".into(), parent_span: 0 }];
         assert_eq!(Category::of(std::slice::from_ref(&lost), &gaps), expected, "{gaps:?}");
     }
+    // A second host that fell silent fires nothing for a trace that is flagged already.
+    for reason in [GapReason::Crashed, GapReason::Unreachable] {
+        let gaps = [Gap { host: Some("consumer".into()), reason, cause: None, detail: "".into(), parent_span: 0 }];
+        assert_eq!(Category::of(std::slice::from_ref(&lost), &gaps), Category::Undecided);
+    }
     let aborted = note(Class::Error, Cause { is_undecided: true, ..Cause::default() });
     for other in [note(Class::Slow, Cause::default()), note(Class::Error, Cause::default()), aborted] {
         assert_eq!(Category::of(&[lost.clone(), other.clone()], &[]), other.category());

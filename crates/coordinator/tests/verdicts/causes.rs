@@ -94,3 +94,21 @@ fn a_failed_request_for_which_only_a_baseline_fired_is_not_stored_as_a_baseline(
         assert_eq!(Category::of(&rig.revisions[0].1.triggers, &[]), expected);
     }
 }
+
+/// The entry's own trigger may have been refused, dropped or ignored.
+#[test]
+fn a_failed_request_for_which_only_its_hosts_silence_fired_is_not_cleared() {
+    let mut healthy = Rig::new(4);
+    healthy.pair(crate::rig::Via::Direct);
+    for (mut rig, expected) in [(healthy, Category::Cleared), (unflagged_failed_call("host-3"), Category::Undecided)] {
+        rig.visit(1, 1, "");
+        let id = TriggerId { host: HostId::of("host-1"), epoch: rig.hosts[1].info.epoch, sequence: 1 };
+        let (rule, silent_host) = ("entry_lost".into(), "host-0".into());
+        let cause = Cause { rule, is_undecided: true, silent_host, ..Cause::default() };
+        let trigger = Trigger::of(id, Class::Error, &cause, 1);
+        rig.offer(1, OfferReason::Fired { repeats: 0, trigger, cause });
+        rig.run(10_000);
+        let seal = &rig.revisions[0].1;
+        assert_eq!(Category::of(&seal.triggers, &seal.gaps), expected, "{:?}", seal.gaps);
+    }
+}

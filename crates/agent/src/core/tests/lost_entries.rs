@@ -413,6 +413,34 @@ fn a_silent_host_that_serves_on_and_moves_to_a_new_pool_fires_only_the_old_pools
     assert_eq!(Vec::from_iter(fired_soon(&mut rig).into_iter().filter(|&trace| trace != 32)), [33, 34]);
 }
 
+/// A machine that runs out of memory may starve its agent first. No list shows which of the later requests were open at its death.
+#[test]
+fn a_death_that_follows_a_brief_silence_fires_for_every_call_of_that_silence() {
+    let mut rig = Rig::new(1 << 20);
+    let heard_ms = lose_entry(&mut rig, &[visit(4, &[ENTRY])]);
+    rig.record(&[sent_at(rig.now.ms, 5, &[ENTRY])]);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[2]);
+    for trace in 6..20 {
+        rig.wait(1_000);
+        rig.record(&[sent_at(rig.now.ms, trace, &[ENTRY])]);
+    }
+    rig.wait(11_000);
+    assert_eq!(fired_soon(&mut rig), Vec::from_iter([2].into_iter().chain(4..20)));
+}
+
+#[test]
+fn one_silent_hosts_requests_do_not_use_up_the_priority_of_anothers() {
+    let mut rig = Rig::new(16 << 20);
+    let heard_ms = lose_entry(&mut rig, &Vec::from_iter((4..2_000).map(|trace| visit(trace, &[ENTRY]))));
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+    rig.wait(1_100);
+    assert_eq!(priorities(&mut rig), [1_024, 972]);
+    let heard_ms = lose_entry(&mut rig, &Vec::from_iter((2_000..2_100).map(|trace| visit(trace, &[OTHER]))));
+    report(&mut rig, &ALL_LINKS, OTHER, heard_ms, &[]);
+    rig.wait(1_100);
+    assert_eq!(priorities(&mut rig), [1_124, 972]);
+}
+
 #[test]
 fn a_death_that_follows_a_long_silence_fires_for_the_listed_requests_and_the_last_calls() {
     let mut rig = Rig::new(1 << 20);
