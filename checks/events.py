@@ -161,6 +161,7 @@ class Listed(NamedTuple):
     service: str = ""
     rule: str = ""
     silent_host: str = ""  # a cluster version before 12 does not store it
+    error: str = ""
 
     @property
     def is_undecided(self) -> bool:

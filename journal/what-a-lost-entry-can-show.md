@@ -41,7 +41,19 @@ Three things were not in the design, and came up while it was built:
 - **A restarted coordinator never retracts a loss** that it did not declare. With a memory of 17 minutes, a healthy host's rare calls would have fired for that long. Telling every host of every pool that a new coordinator hears is 48 MB for 2,000 hosts, by calculation. The agent instead ends a loss on a call that is a minute late, if no link that reported it is left.
 
 **What it costs.** A trail is up to seven characters longer. In a cold block a number takes five bytes and not one, so a call, its reply and the callee's beginning take about 15 bytes more in all, by calculation.
-A host that serves on for some seconds and then dies now fires only its list and its last 2 s. The old guess fired for all its calls if they ended within 18 s, and for none after a minute. A request that began in the silence and had been waiting for over 2 s is in neither set, and nothing shows that it was open.
+A host that serves on for over 20 s and then dies now fires only its list and its last 2 s. The old guess fired for all its calls if they ended within 18 s, and for none after a minute. A request that began in the silence and had been waiting for over 2 s is in neither set, and nothing shows that it was open.
+
+## What a review changed
+
+| History | Before | After |
+| --- | --- | --- |
+| An agent falls silent, its host serves 18 s more and dies. 0.7.0 stored all 16 of those calls as errors. | Only the last 2 s fired. | All fire if the pool died within 20 s. |
+| One silent host has used the 1,024 triggers at an error's priority, and another dies 25 s later with 100 requests. | All hosts shared one allowance, which takes 17 minutes to fill. | Each has its own. |
+| An entry returns with a failed span, and its `failed` trigger was refused or dropped. | `cleared` | `undecided`, by the means that already kept such a request from being a baseline. |
+| An entry is paused and a consumer dies. The consumer's callee fires nothing, since the trace has an error's priority already. The entry returns. | `cleared` | `undecided` while any host is `crashed` or `unreachable`. |
+
+Keeping every call of a longer silence was not built. A cut-off host with bursts of traffic would have all of it flagged, and the callee would hold a minute of its calls in memory.
+So of a pool that lives on for 20 to 60 s, 0.7.0 kept up to 4,096 calls as `slow`, and we keep those of the last 2 s.
 
 ## Calls with no trail
 

@@ -39,10 +39,7 @@ def parse(key: str, trace: dict[str, Any]) -> Body:
         trace["verdict"],
         trace["span_count"],
         [Gap(gap["host"], gap["reason"], gap["detail"], gap.get("cause")) for gap in trace["gaps"]],
-        [
-            Listed(it["host"], it["class"], _seconds(it["time"]), it["service"], it["rule"], it.get("silent_host", ""))
-            for it in trace["triggers"]
-        ],
+        [_listed(fired) for fired in trace["triggers"]],
         spans,
         trace["service"],
         _seconds(trace["start"]),
@@ -103,3 +100,8 @@ def _attributes(owner: dict[str, Any]) -> dict[str, Any]:
 
 def _seconds(text: str) -> float:
     return datetime.fromisoformat(text).timestamp()
+
+
+def _listed(fired: dict[str, Any]) -> Listed:
+    at, silent_host = _seconds(fired["time"]), fired.get("silent_host", "")
+    return Listed(fired["host"], fired["class"], at, fired["service"], fired["rule"], silent_host, fired["error"])

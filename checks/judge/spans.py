@@ -53,8 +53,11 @@ def _faults_of(case: Case, body: Body) -> Iterator[tuple[str, str]]:
 
 
 def _class_after_a_silence(body: Body) -> str:
-    """A silent host leaves a request undecided while some gap may be that host's."""
+    """The request stays undecided if it has failed, any host is lost, or some gap may be the silent host's."""
     owed = {gap.host for gap in body.gaps if gap.cause != "no_counts"}
+    is_lost = any(gap.reason in ("crashed", "unreachable") for gap in body.gaps)
+    if is_lost or any(it.silent_host and it.error == "the request failed" for it in body.triggers):
+        owed.add(None)
     standing = [it for it in body.triggers if not it.silent_host or owed & {it.silent_host, None}]
     classes = {"undecided" if it.is_undecided else it.cls for it in standing}
     return next((cls for cls in ("error", "undecided", "slow", "manual") if cls in classes), "cleared")

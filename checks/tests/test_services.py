@@ -122,3 +122,12 @@ class Services(Judged):
             self.assertEqual(findings(lost("host-0"), cls, is_silent), set() if is_right else {"wrong class"})
         for wrong in (lost("host-2"), Listed("host-1", "error", 105, rule="failed")):
             self.assertEqual(findings(wrong, "cleared", False), {"listed trigger never fired"})
+
+    def test_a_silent_hosts_request_is_not_cleared_if_it_failed_or_another_host_is_lost(self) -> None:
+        for cls, has_failed in product(("undecided", "cleared"), (False, True)):
+            sample = served(CALLS, 100.5, 100.6).add(Fault("host-0", "kill", 101, 109))
+            if not has_failed:
+                sample.holding(SPANS[:2], ("host-2", "unreachable"))
+            listed = lost("host-0")._replace(error="the request failed" if has_failed else "")
+            found = sample.change(Body, stored_at=110, triggers=[listed], cls=cls).findings()
+            self.assertEqual("wrong class" in found, cls == "cleared")

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ending::ABORTED_RULE;
-use crate::{Class, Doubt, Gap, RosterEntry, TriggerNote};
+use crate::{Cause, Class, Doubt, Gap, GapReason, RosterEntry, TriggerNote};
 
 /// The rules that fire for a slow request and give no threshold. An orphaned pin's trigger has no rule, and formats
 /// before 4 have no thresholds.
@@ -87,8 +87,11 @@ impl TriggerNote {
             gap.cause != Some(Doubt::NoCounts)
                 && gap.host.as_ref().is_none_or(|host| host == silent || RosterEntry::stands_for_many(host))
         };
+        // A second host's loss fires nothing for a trace that is flagged already.
+        let is_open = |gap: &Gap| may_be_its(gap) || matches!(gap.reason, GapReason::Crashed | GapReason::Unreachable);
+        let may_clear = !silent.is_empty() && self.cause.error != Cause::REQUEST_FAILED;
         match self.category() {
-            Category::Undecided if !silent.is_empty() && !gaps.iter().any(may_be_its) => Category::Cleared,
+            Category::Undecided if may_clear && !gaps.iter().any(is_open) => Category::Cleared,
             category => category,
         }
     }
@@ -101,7 +104,6 @@ impl TriggerNote {
 
 #[test]
 fn a_revision_is_cleared_once_no_gap_may_be_the_silent_hosts_and_nothing_else_has_fired() {
-    use crate::{Cause, GapReason};
     let note = |class, cause| TriggerNote { host: "callee".into(), class, unix_us: 0, cause };
     let lost = note(Class::Error, Cause { is_undecided: true, silent_host: "entry".into(), ..Cause::default() });
     for (host, cause, expected) in [

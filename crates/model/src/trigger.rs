@@ -143,6 +143,9 @@ pub struct Cause {
 }
 
 impl Cause {
+    /// The error that a coordinator gives a baseline's or a silent host's trigger once the spans show a failed entry.
+    pub const REQUEST_FAILED: &str = "the request failed";
+
     /// That of a trigger with this cause.
     pub fn rank(&self, class: Class) -> Rank {
         Rank::of(class, self.related_to.is_some() || self.is_baseline())

@@ -18,6 +18,8 @@ pub const GATHERING_MS: u64 = 800;
 pub const RECOUNT_MS: u64 = 250;
 /// A dead host sent its calls within this time of its last sign of life, which is a heartbeat with room to spare.
 pub const LAST_CALL_MS: u64 = 2_000;
+/// All calls of a pool that dies within this time of falling silent may have been in flight, since no list covers them.
+const BRIEF_LIFE_MS: u64 = 20_000;
 /// A host that has served on has this long to be heard again. It is half the usual horizon, so the spans are still held.
 const SETTLED_MS: u64 = 30_000;
 /// It also has this long after its latest call.
@@ -106,9 +108,11 @@ impl Loss {
 
     /// Whether the request was listed, omitted from the list, or of the pool's last moments.
     fn may_have_served(&self, suspect: &Suspect) -> bool {
-        suspect.sent_ms.is_none_or(|ms| {
-            ms >= self.omitted_since_ms && (ms < self.unlisted_since_ms || ms + LAST_CALL_MS > self.lived_ms)
-        })
+        let is_of_last_moments =
+            |ms| self.lived_ms <= self.heard_ms + BRIEF_LIFE_MS || ms + LAST_CALL_MS > self.lived_ms;
+        suspect
+            .sent_ms
+            .is_none_or(|ms| ms >= self.omitted_since_ms && (ms < self.unlisted_since_ms || is_of_last_moments(ms)))
     }
 }
 

@@ -7,7 +7,7 @@ use backtrail_model::{Cause, Class, ClusterKey, Text};
 
 use super::{Map, new_map};
 
-/// Each operation may fire this many at once, and then one in each [`INTERVAL_MS`].
+/// Each operation, and each silent host, may fire this many at once, and then one in each [`INTERVAL_MS`].
 const BURST: u64 = 1_024;
 const INTERVAL_MS: u64 = 1_000;
 /// Further operations share one allowance.
@@ -15,8 +15,8 @@ const MOST_OPERATIONS: usize = 4_096;
 
 #[derive(Debug)]
 pub(super) struct Undecided {
-    /// For each service and operation, when its allowance will be whole again.
-    whole_at_ms: Map<(Text, Text), u64>,
+    /// For each service, operation and silent host, when its allowance will be whole again.
+    whole_at_ms: Map<[Text; 3], u64>,
     next_sweep_ms: u64,
 }
 
@@ -34,7 +34,7 @@ impl Undecided {
             self.whole_at_ms.retain(|_, whole_at_ms| *whole_at_ms > now_ms);
             self.next_sweep_ms = now_ms + INTERVAL_MS;
         }
-        let own = (cause.service.clone(), cause.operation.clone());
+        let own = [&cause.service, &cause.operation, &cause.silent_host].map(Text::clone);
         let has_room = self.whole_at_ms.len() < MOST_OPERATIONS || self.whole_at_ms.contains_key(&own);
         let whole_at_ms = self.whole_at_ms.entry(if has_room { own } else { Default::default() }).or_default();
         let after_ms = now_ms.max(*whole_at_ms) + INTERVAL_MS;

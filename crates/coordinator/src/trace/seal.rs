@@ -346,7 +346,7 @@ impl Collection {
         let headline = digest.finish(&gaps, &self.triggers.notes, &clocks);
         let blames_callee =
             headline.cause.as_ref().is_some_and(|it| it.basis == Basis::Missing || digest.is_callee(&it.site));
-        self.triggers.disown_baseline_if(|| digest.has_failed_entry());
+        self.triggers.note_failure_if(|| digest.has_failed_entry());
         let facts = &self.evidence.facts;
         if self.base.as_ref().is_some_and(|base| {
             facts.loose().next().is_some() && facts.spans() + base.unread_spans == base.headline.spans

@@ -56,6 +56,10 @@ fn is_own(note: &TriggerNote) -> bool {
     note.cause.related_to.is_none() && (note.class > Class::Slow || !note.cause.rule.is_empty())
 }
 
+fn may_pass_for_healthy(note: &TriggerNote) -> bool {
+    note.cause.is_baseline() || !note.cause.silent_host.is_empty()
+}
+
 impl Triggers {
     pub(crate) fn new() -> Self {
         Self {
@@ -102,11 +106,11 @@ impl Triggers {
         Some(StoredBy { id: first.id, class: first.class })
     }
 
-    /// A request may fail and fire nothing, as under an `[[ignore]]`. It is no healthy request, so its baselines' notes get an
-    /// error, which changes their [category](TriggerNote::category).
-    pub(super) fn disown_baseline_if(&mut self, has_failed: impl Fn() -> bool) {
-        for note in self.notes.iter_mut().filter(|note| note.cause.is_baseline() && has_failed()) {
-            note.cause.error = Text::const_new("the request failed");
+    /// A request may fail and fire nothing, as under an `[[ignore]]`. It is no healthy request, so the notes that would call it
+    /// a baseline or cleared get an error, which changes their [category](TriggerNote::category_with).
+    pub(super) fn note_failure_if(&mut self, has_failed: impl Fn() -> bool) {
+        for note in self.notes.iter_mut().filter(|note| may_pass_for_healthy(note) && has_failed()) {
+            note.cause.error = Text::const_new(Cause::REQUEST_FAILED);
         }
     }
 
@@ -237,10 +241,14 @@ impl Triggers {
     fn add_note(&mut self, id: Option<TriggerId>, note: TriggerNote) {
         // An orphaned pin's offer knows the trigger but not its cause.
         let is_blank = |note: &TriggerNote| note.cause.is_forgotten();
-        let is_same_baseline = |known: &TriggerNote| known.cause.is_baseline() && known.cause.rule == note.cause.rule;
+        // A seal may have changed the error.
+        let is_reworded = |known: &TriggerNote| {
+            may_pass_for_healthy(known)
+                && (&known.cause.rule, &known.cause.silent_host) == (&note.cause.rule, &note.cause.silent_host)
+        };
         let matches = |known: &TriggerNote| {
             (known.unix_us, known.class, &known.host) == (note.unix_us, note.class, &note.host)
-                && (known.cause == note.cause || is_same_baseline(known) || is_blank(known) || is_blank(&note))
+                && (known.cause == note.cause || is_reworded(known) || is_blank(known) || is_blank(&note))
         };
         let by_id = self.ids.iter().position(|known| known.is_some() && *known == id);
         let stored = || self.ids.iter().zip(&self.notes).position(|(id, known)| id.is_none() && matches(known));
