@@ -131,9 +131,14 @@ impl Host {
 
     /// How the agent will judge each visit's own span.
     pub fn endings(&self) -> Vec<backtrail_model::ending::Ending> {
+        use backtrail_model::ending::Ending;
+        use backtrail_model::record::flag;
         let judge = |Record { header, body }| match body {
-            Body::Span(span) if header.flags & backtrail_model::record::flag::TOP != 0 => {
-                Some(backtrail_model::ending::Ending::of(header.flags, span))
+            Body::Span(span) if header.flags & flag::TOP != 0 => {
+                let ending = Ending::of(header.flags, span);
+                let would_fire = header.flags & flag::CANCELLED != 0;
+                assert!(ending != Ending::Aborted || would_fire, "the agent fires `aborted` only for that flag");
+                Some(ending)
             }
             _ => None,
         };
