@@ -34,6 +34,7 @@ A new pool got only the rounds that were still watched. It now also gets those i
 That alone passes the tester's history only because another silent host keeps the log. Keeping five minutes of rounds always was rejected: each turn's snapshot copies the log, and a long silence took coordinators from 0.3 to 1.9 cores.
 So a coordinator remembers when its dropped rounds were called, and rules the host's gap on them. The pool's age is the wrong bound for that: an agent that dials slowly, or a removed host that returns, would mark sound traces. The agent says instead from when to when it was welcomed and not in the store.
 **What remains.** That gap is never lifted, since the traces' IDs left with the rounds. An agent that restarts during the cut dates its welcome from the restart.
+A host that dies during the cut never sends that date, so the ended watches get no gap: with a cut of 20 s the trace had it, and with 80 s it stayed `complete`. The roster would have to carry the date.
 
 ## A join while the store is down
 
@@ -44,6 +45,8 @@ Only the coordinators' memory had the host.
 | The agent is unready until the store has it | Rejected. Applications serve whether or not their agent is ready, and it would narrow the promise. |
 | Doubt every request of an outage in which coordinators restarted | Rejected. Nearly all such traces are whole. |
 | Eight other agents keep the registration | Chosen. Agents already keep the store's memos for the same reason. |
+
+**A goodbye relieves the keepers.** A review showed the false `complete` again: the host joins, serves and says goodbye, and the coordinators restart before the store returns. Having the keepers wait for the store passes the coordinator's tests, but has not been through the simulator. The goodbye dies with the coordinators, so the host would then count as silent until it is removed.
 
 **What remains.** The host is forgotten if its keepers' agents all restart as well. A keeper that is cut off while the host is registered, removed and forgotten brings it back as silent.
 

@@ -1,6 +1,7 @@
 //! A host's gap ends only on that host's own word for that round.
 
-use backtrail_model::{Class, Epoch, HostInfo};
+use backtrail_model::{Class, ClusterKey, Epoch, HostInfo, RosterEntry};
+use backtrail_wire::link::Losses;
 
 use crate::rig::{Host, Rig, TRACE, Via};
 
@@ -115,4 +116,78 @@ fn a_host_that_joins_and_dies_while_the_store_is_down_outlasts_the_coordinators(
         assert!(rig.roster.iter().any(|entry| entry.info.name == "host-4"));
         assert!(rig.hosts.iter().all(|host| host.newcomers.is_empty()), "the store has it now");
     }
+}
+
+/// The first verdict of a request that a host served while the store was down. `end` removes that host, and the coordinator then restarts.
+fn after_an_unlisted_stay(end: impl FnOnce(&mut Rig, usize)) -> String {
+    let mut rig = Rig::without_wait(4);
+    rig.is_store_down = true;
+    rig.run(2000);
+    let newcomer = add_host(&mut rig);
+    rig.start(newcomer);
+    rig.run(500);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.visit(newcomer, entry, &trail);
+    end(&mut rig, newcomer);
+    rig.run(1000);
+    rig.replace_coordinator();
+    rig.is_store_down = false;
+    rig.run(1000);
+    rig.collect(0, 7100).remove(0)
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a goodbye relieves its keepers")]
+fn known_issue_a_host_that_joins_and_says_goodbye_while_the_store_is_down_outlasts_the_coordinators() {
+    let verdict = after_an_unlisted_stay(|rig, newcomer| {
+        let mut held = Vec::new();
+        ClusterKey::default().fingerprint(TRACE).append_to(&mut held);
+        rig.say_goodbye(newcomer, held, Losses::default());
+        rig.kill(newcomer);
+    });
+    assert_eq!(verdict, "2 spans, host-4 unverified", "KNOWN ISSUE: a goodbye relieves its keepers");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: keepers hold a registration only in memory")]
+fn known_issue_a_host_that_the_store_never_had_outlasts_its_keepers_agents() {
+    let verdict = after_an_unlisted_stay(|rig, newcomer| {
+        rig.kill(newcomer);
+        rig.hosts.iter_mut().for_each(|host| host.newcomers.clear());
+    });
+    assert_ne!(verdict, "2 spans", "KNOWN ISSUE: keepers hold a registration only in memory");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: only a host's own link dates its join")]
+fn known_issue_a_host_that_joins_and_dies_in_a_zone_that_is_cut_off_is_a_gap() {
+    let last_verdict = |cut_ms| {
+        let mut rig = Rig::without_wait(4);
+        let newcomer = add_host(&mut rig);
+        let (entry, trail) = rig.pair(Via::Proxy);
+        rig.visit(newcomer, entry, &trail);
+        assert_eq!(rig.collect(0, 300), ["2 spans"]);
+        rig.run(cut_ms);
+        // The zone's coordinator reaches the store again, and registers it.
+        rig.roster.push(RosterEntry { info: rig.hosts[newcomer].info.clone(), ..RosterEntry::default() });
+        rig.roster_version += 1;
+        rig.run(400_000);
+        rig.verdicts().pop().unwrap()
+    };
+    let verdicts = [20_000, 80_000].map(last_verdict);
+    assert_eq!(verdicts, ["2 spans, host-4 unverified"; 2], "KNOWN ISSUE: only a host's own link dates its join");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the traces' IDs left the log with their rounds")]
+fn known_issue_a_host_that_joins_late_clears_the_traces_that_it_had_no_part_in() {
+    let mut rig = Rig::without_wait(4);
+    let newcomer = add_host(&mut rig);
+    rig.hosts[newcomer].unlisted_ms = Some(rig.now_ms..rig.now_ms + 80_000);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 300), ["2 spans"]);
+    rig.run(80_000);
+    rig.start(newcomer);
+    rig.run(20_000);
+    assert_eq!(rig.verdicts().pop().unwrap(), "2 spans", "KNOWN ISSUE: the traces' IDs left the log with their rounds");
 }
