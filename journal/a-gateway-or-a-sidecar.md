@@ -33,6 +33,6 @@ Envoy's tracer derives the error status from the code, and sets it for a client 
 
 - `URX` is no sign of a missing answer. It also comes with the upstream's own last 503, or a 409.
 - `SI`, `DT` and `UMSDR` are `unknown`. An idle limit ends a healthy event stream and a hung upstream alike.
-- `DC` is taken as the client's. As I remember Envoy's connection manager, it sets the same flag when it closes the connection itself, and only the access log tells them apart. The request is kept either way if it had no response.
+- `DC` is taken as the client's. Envoy sets the same flag when it closes the connection itself: its connection manager's own test expects `DC` after a local close. Only the access log tells them apart. The request is kept either way if it had no response, but a response that Envoy cut is lost. Calling `DC` during a response `unknown` would keep it, along with every stream that its client leaves. That was not tried.
 
 **Wrong guesses.** I first let any of Envoy's flags excuse the status. Redaction writes the status to keep a failure whose code it hides, so a hidden 500 beside `DC` stopped being one. A test over every hidden key caught that. I also made a sidecar's abandoned call a mere success with no status, which moved the blame for a hung callee back to an untraced caller. A proxy always records a status, so that call is now surely unanswered.

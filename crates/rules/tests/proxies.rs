@@ -105,3 +105,10 @@ fn a_span_that_is_sent_again_fires_once() {
     let another = [message(&[(2, Bytes(b"12345678"))]), failed].concat();
     assert_eq!(fires(&another, 70_000), Some(Class::Error));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: DC is taken for the client's doing")]
+fn known_issue_a_response_that_envoy_cuts_by_closing_its_clients_connection_fires() {
+    let cut = tagged(SERVER, &[("http.status_code", "200"), ("response_flags", "DC")]);
+    assert_eq!(fired(&cut), "aborted", "KNOWN ISSUE: DC is taken for the client's doing");
+}

@@ -13,19 +13,25 @@ fn envoy(kind: SpanKind, code: &str, flags: &str, from_ms: u64, to_ms: u64) -> T
     span.with("http.status_code", code).with("response_flags", flags).with("upstream_cluster", "outbound|80||rates")
 }
 
+fn resource_of(attributes: &[(&str, &str)]) -> Vec<u8> {
+    let mut resource = Vec::new();
+    for (key, text) in attributes {
+        let (mut value, mut pair) = (Vec::new(), Vec::new());
+        write_field(&mut value, 1, Value::Bytes(text.as_bytes()));
+        write_field(&mut pair, 1, Value::Bytes(key.as_bytes()));
+        write_field(&mut pair, 2, Value::Bytes(&value));
+        write_field(&mut resource, 1, Value::Bytes(&pair));
+    }
+    resource
+}
+
 /// The headline once one agent holds every visit. `resource` gives each service's attributes.
 fn behind_one_agent(case: &Case, resource: impl Fn(&str) -> Vec<(&'static str, &'static str)>) -> Headline {
     let (mut builder, mut merger) = (Builder::default(), Merger::default());
     builder.own_names = vec!["real-name".into()];
     for mut visit in case.tree.visits(true) {
         visit.source.host = "collector".into();
-        for (key, text) in resource(&visit.source.service) {
-            let (mut value, mut pair) = (Vec::new(), Vec::new());
-            write_field(&mut value, 1, Value::Bytes(text.as_bytes()));
-            write_field(&mut pair, 1, Value::Bytes(key.as_bytes()));
-            write_field(&mut pair, 2, Value::Bytes(&value));
-            write_field(&mut visit.source.resource, 1, Value::Bytes(&pair));
-        }
+        visit.source.resource = resource_of(&resource(&visit.source.service));
         merger.add(&piece(&mut builder, &visit.source, &visit.records));
     }
     case.headline(merger.merged())
@@ -142,4 +148,32 @@ fn a_span_that_was_exported_while_open_has_its_last_copys_duration_and_outcome()
             assert_eq!((duration_ns, response_ns, &*cause.unwrap().error), (9000 * MS, Some(9000 * MS), "KeyError"));
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: its span names no upstream")]
+fn known_issue_nginx_is_not_surely_the_cause_of_its_502() {
+    let span = server("nginx", "/quote", 0, 3).with("http.method", "GET").with("http.status_code", "502").failed("");
+    let case = kept(Class::Error, "nginx", "/quote", span);
+    let Headline { cause, is_cause_approximate, .. } = behind_one_agent(&case, |_| Vec::new());
+    assert!(is_cause_approximate || cause.unwrap().basis == Basis::Missing, "KNOWN ISSUE: its span names no upstream");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the pod passes for another machine")]
+fn known_issue_a_pod_that_gives_only_its_host_name_has_its_nodes_name_and_clock() {
+    let mail = server("mailer", "mail", 20, 70).kind(SpanKind::Consumer).skewed(5000);
+    let case = failed_quote([inner("send", 10, 11).over([mail])]).measured(&[("gateway-1", 0), ("mailer-1", 5000)]);
+    let read = |resource: &[_]| {
+        let (mut builder, mut merger) = (Builder::default(), Merger::default());
+        for mut visit in case.tree.visits(true) {
+            visit.source.resource = resource_of(resource);
+            merger.add(&piece(&mut builder, &visit.source, &visit.records));
+        }
+        let headline = case.headline(merger.merged());
+        (headline.cause.unwrap().site.host, headline.duration_ns / MS)
+    };
+    let on_nodes = read(&[]);
+    assert_eq!(on_nodes, ("gateway-1".into(), 70));
+    assert_eq!(read(&[("host.name", "shop-5f7c")]), on_nodes, "KNOWN ISSUE: the pod passes for another machine");
 }

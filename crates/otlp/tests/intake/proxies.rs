@@ -24,3 +24,13 @@ async fn a_proxys_client_span_may_be_a_request_unless_it_shows_itself_to_be_a_ca
         assert_eq!(intake.take_spans()[0].0.flags & (ENTRY | flag::FAILED), expected, "{flags} {code} {node}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: only Envoy's attributes show a proxy")]
+async fn known_issue_a_gateways_client_span_with_no_flags_and_no_mark_of_envoy_may_be_a_request() {
+    let intake = Harness::start().await;
+    let attributes = vec![text("http.status_code", "503")];
+    let call = Span { kind: 3, parent_span_id: vec![7; 8], flags: 0, attributes, ..span(1) };
+    intake.post(&[PROTOBUF], request([call])).await;
+    assert_ne!(intake.take_spans()[0].0.flags & flag::ENTRY, 0, "KNOWN ISSUE: only Envoy's attributes show a proxy");
+}
