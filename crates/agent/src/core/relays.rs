@@ -45,6 +45,8 @@ pub struct Relays {
     bytes: usize,
     /// The services whose last span had its parent here.
     sidecars: BTreeSet<Text>,
+    /// Those that waited before this agent started have been read from the pool.
+    pub are_recalled: bool,
 }
 
 impl Relays {
@@ -63,6 +65,10 @@ impl Relays {
         let relay = Relay { header, span: span.into(), parent, source, generation, came_ms };
         self.bytes += relay.charge();
         self.queues[0].push_back(relay);
+    }
+
+    pub fn clear(&mut self) {
+        (self.queues, self.bytes) = Default::default();
     }
 
     /// When the oldest came.

@@ -31,6 +31,8 @@ impl Agent {
 
     /// Reads the requests that the judge has lost. It runs after the agent's rules are set, since those give the names.
     pub(super) fn recall_waiting(&mut self) {
+        // A change of rules leaves the relays as they are.
+        let has_lost_relays = !std::mem::replace(&mut self.relays.are_recalled, true);
         let Some(since_ms) = self.lost_waiting_ms.take() else { return };
         self.judge.timings.forget_waiting();
         let (pool, mut requests, mut relays) = (&mut self.pool, Vec::new(), Vec::new());
@@ -41,7 +43,7 @@ impl Agent {
             {
                 let came_ms = came_ms.max(since_ms);
                 if Relays::wants(&header, &span) {
-                    relays.push((header, span.into_owned(), held, came_ms));
+                    relays.extend(has_lost_relays.then(|| (header, span.into_owned(), held, came_ms)));
                 } else if let Some(cause) = self.judge.judge_again(&header, &span, &held.source, came_ms) {
                     requests.push((header.trace, cause));
                 }
@@ -54,7 +56,10 @@ impl Agent {
         requests.retain(|&(trace, _)| !has_fired(trace));
         relays.retain(|(header, ..)| !has_fired(header.trace));
         relays.sort_by_key(|&(.., came_ms)| came_ms);
-        (self.judge.timings, self.relays) = (timings, Relays::default());
+        self.judge.timings = timings;
+        if has_lost_relays {
+            self.relays.clear();
+        }
         relays.into_iter().for_each(|(header, span, held, came_ms)| self.relays.hold(header, &span, held, came_ms));
         requests.into_iter().for_each(|(trace, cause)| self.fire(trace, Class::Slow, self.now.unix_us, cause, b""));
     }

@@ -90,3 +90,58 @@ fn more_spans_than_can_wait_all_fire_or_are_counted() {
     rig.wait(6_000);
     assert_eq!(rig.counts(Class::Error).fired, 3_000);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the wait has ended")]
+fn known_issue_a_sidecars_call_is_no_request_though_its_parent_comes_after_the_wait() {
+    let mut rig = Rig::new(4 << 20);
+    export(&mut rig, &[call(1, "200"), inbound(1), call(2, "503")]);
+    rig.wait(25_000);
+    export(&mut rig, &[inbound(2)]);
+    assert_eq!(rig.counts(Class::Error).fired, 0, "KNOWN ISSUE: the wait has ended");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: any parent in the pool makes it a call")]
+fn known_issue_a_gateways_failure_fires_though_a_collector_brings_its_callers_spans() {
+    let mut rig = Rig::new(4 << 20);
+    let (click, fetch) = (quote(6, 1, 0, &[]), quote(PARENT, 3, 6, &[("http.status_code", "503")]));
+    let inner = flag::AUTOMATIC | flag::REPEATABLE | flag::FAILED;
+    let records =
+        [record(1, LOOSE_VISIT, inner, Body::Span(&fetch)), record(1, LOOSE_VISIT, EXPORTED, Body::Span(&click))];
+    let resource = wrap(&[1], &[wrap(&[1], b"host.name"), wrap(&[2, 1], b"phone")].concat());
+    let sources = [Source { resource, ..source("app") }];
+    let batch =
+        Batch { records: &records.concat(), sources: &sources, ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) };
+    rig.agent.ingest(rig.now, &batch);
+    export(&mut rig, &[call(1, "503"), call(2, "503")]);
+    rig.wait(30_000);
+    assert!(rig.is_pinned(2));
+    assert!(rig.is_pinned(1), "KNOWN ISSUE: any parent in the pool makes it a call");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: only memory has the spans that have fired")]
+fn known_issue_a_span_that_is_sent_again_to_a_restarted_agent_fires_once() {
+    let failed = [record(1, LOOSE_VISIT, EXPORTED, Body::Span(&quote(2, 2, 0, &[("http.status_code", "500")])))];
+    let mut rig = Rig::new(4 << 20);
+    export(&mut rig, &failed);
+    export(&mut rig, &failed);
+    assert_eq!(rig.counts(Class::Error).fired, 1);
+    let mut rig = rig.restart();
+    export(&mut rig, &failed);
+    assert_eq!(rig.counts(Class::Error).fired, 1, "KNOWN ISSUE: only memory has the spans that have fired");
+}
+
+#[test]
+fn a_change_of_rules_leaves_no_waiting_request_uncounted() {
+    let report = report_of(|rig| {
+        export(rig, &[call(1, "503"), call(2, "200")]);
+        rig.fire(1, Class::Manual);
+        rig.agent.set_rules(Rules::parse("redact = ['user.email']").unwrap());
+        rig.advance();
+        rig.wait(6_000);
+        assert_eq!(rig.counts(Class::Error).fired, 1);
+    });
+    assert_eq!(counted(&report), [(2, 1); 2]);
+}
