@@ -56,4 +56,13 @@ A lag from 1 s failed the agent's test of coordinators that pause in turn for 1.
 **Undone.** A tester of the fix ran it on processes, with two coordinators of which one stuttered. If the other hung, 22 of 24 errors missed their 10 s and the slowest took 31 s. If the other lost the store, 16 did. None had before.
 Those faults are likelier than a tier that takes 15 s over every answer. By reading, the longest lag was kept while answers stayed slow, and a lagging peer was refused even as relief for an owner with no store. A next attempt should mend both.
 
-**Tests.** `a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger`, and from the other side `a_trigger_leaves_a_coordinator_that_died_during_its_hosts_cut_a_second_after_that_heals`.
+**One seed was a toss of a coin.** The test demanded that seed 1 end within 40 minutes, and it failed after the changes to late hosts. We suspected their extra fingerprints, and were wrong. These are the minutes for seeds 1 to 22, sorted:
+
+| Code | Seed 1 | Minutes | Median | Over 40 |
+| --- | --- | --- | --- | --- |
+| 0.7.0 | 23 | 12, 15, 15, 18, 19, 21, 23, 25, 26, 27, 31, 33, 34, 36, 37, 38, 43, 46, 47, 57, 59, over 80 | 32 | 6 |
+| With cluster version 12 | 53 | 12, 15, 15, 15, 17, 17, 25, 25, 29, 29, 29, 31, 32, 33, 33, 40, 42, 43, 44, 48, 53, 56 | 30 | 6 |
+
+The test keeps its load and its 40 minutes, and now demands them of most of 20 seeds. Code that ends three runs in ten passed the old test three times in ten, and passes this one twice in a hundred. The demand on every seed is a known issue.
+
+**Tests.** `a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger_in_most_runs`, and from the other side `a_trigger_leaves_a_coordinator_that_died_during_its_hosts_cut_a_second_after_that_heals`.

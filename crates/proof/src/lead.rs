@@ -70,6 +70,10 @@ impl Lead {
         self.has_evicted |= earlier.has_evicted;
     }
 
+    pub fn may_forget(&self) -> bool {
+        self.may_forget
+    }
+
     pub fn host(&self) -> HostId {
         self.host
     }

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use backtrail_model::{Class, RefusalReason};
+use rayon::prelude::*;
 
 use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::scenario::{Fault, FaultKind, START, Scenario};
@@ -211,16 +212,28 @@ fn known_issue_a_tier_that_is_hung_up_on_for_its_lateness_catches_up_in_twice_th
 }
 
 /// The load is ten times what the tier can store, and one host's offers take a coordinator longer than agents usually wait.
-#[test]
-fn a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger() {
-    let scenario = starved_tier(50, 50 * MS);
+fn ends_every_trigger_in_forty_minutes(seed: u64) -> bool {
+    let scenario = Scenario { seed, ..starved_tier(50, 50 * MS) };
     let mut world = World::new(&scenario, None, None);
-    let has_ended = (1..=40).any(|minute| {
+    (1..=40).any(|minute| {
         world.run_until(START + minute * 60 * SECOND);
         let mut ledgers = world.hosts.iter().flat_map(|host| &host.agent).flat_map(|agent| agent.status().ledger);
         ledgers.all(|counts| counts.fired == counts.stored + counts.merged)
-    });
-    assert!(has_ended, "triggers are pending after 40 minutes");
+    })
+}
+
+/// One byte more in a message can double or halve a seed's time, so no one seed shows whether a change has made it worse.
+#[test]
+fn a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger_in_most_runs() {
+    let ended = (1..=20u64).into_par_iter().filter(|&seed| ends_every_trigger_in_forty_minutes(seed)).count();
+    assert!(ended > 10, "triggers are pending after 40 minutes in all but {ended} of 20 runs");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: triggers are pending")]
+fn known_issue_a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger_in_every_run() {
+    let all_ended = (1..=20).all(ends_every_trigger_in_forty_minutes);
+    assert!(all_ended, "KNOWN ISSUE: triggers are pending after 40 minutes");
 }
 
 /// The load is about three times what the tier can store.

@@ -252,6 +252,10 @@ impl<'a> Reasons<'a> {
 
     fn doubted_host(&self, host: HostId, cause: Doubt) -> Finding {
         let (cause, detail) = match cause {
+            // The search counts it as unheard until its claim is settled, but it has answered.
+            Doubt::Unreachable if self.has_claimed_what_it_evicted(host) => {
+                return Finding { is_cut_short: true, ..doubt(Some(host), Doubt::Evicted, LOST_RECORDS, LONG_AGO) };
+            }
             Doubt::Crashed => self.lost_pool(host),
             Doubt::Evicted if self.has_dropped(host, self.since()) => (cause, Text::const_new(DROPPED)),
             Doubt::Evicted => (cause, Text::const_new(LOST_RECORDS)),
@@ -388,6 +392,12 @@ impl<'a> Reasons<'a> {
 
     fn since(&self) -> Since {
         self.verdict.since.unwrap_or(Since::at(self.collection.dates.born_at.instant()))
+    }
+
+    fn has_claimed_what_it_evicted(&self, host: HostId) -> bool {
+        let stream = self.common.fleet.find(host).and_then(|index| self.collection.walk.get(index));
+        stream.is_some_and(|stream| stream.lead.may_forget() && stream.lead.unread().is_none())
+            && self.answer(host).is_some()
     }
 
     fn has_evicted(&self, host: HostId) -> bool {
