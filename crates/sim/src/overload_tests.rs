@@ -222,7 +222,7 @@ fn ends_every_trigger_in_forty_minutes(seed: u64) -> bool {
     })
 }
 
-/// One byte more in a message can double or halve a seed's time, so no one seed shows whether a change has made it worse.
+/// Any change to the messages can double or halve a seed's time, so no one seed shows whether a change has made it worse.
 #[test]
 fn a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger_in_most_runs() {
     let ended = (1..=20u64).into_par_iter().filter(|&seed| ends_every_trigger_in_forty_minutes(seed)).count();
