@@ -11,7 +11,7 @@ from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
-from conftest import INBOUND, KEY, SIGNATURE, TRAIL, outlines
+from conftest import INBOUND, KEY, SIGNATURE, TRAIL, KnownIssue, outlines
 from opentelemetry.sdk.trace.export import BatchSpanProcessor
 from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanExporter
 
@@ -63,6 +63,20 @@ def test_a_process_whose_endpoint_is_a_collector_makes_no_folder_and_leaves_its_
     monkeypatch.setattr(agent.RequestHandlerClass, "do_GET", lambda handler: handler.wfile.write(answer))
     agent.rings.rmdir()
     assert (link_to(sdk, agent).outlet(), agent.rings.exists()) == (None, False)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the folder that it made passes for an agent's")
+def test_known_issue_a_process_that_starts_before_its_collector_leaves_its_spans_to_the_exporter(
+    sdk, agent, monkeypatch
+):
+    agent.up = False
+    agent.rings.rmdir()
+    link = link_to(sdk, agent)
+    link.outlet()
+    monkeypatch.setattr(agent.RequestHandlerClass, "do_GET", lambda handler: handler.send_error(404))
+    link.flush()
+    if link.outlet():
+        raise KnownIssue("its spans go to a ring that nobody reads")
 
 
 @pytest.mark.parametrize("is_agents", [True, False])
