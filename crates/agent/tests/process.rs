@@ -280,7 +280,7 @@ fn a_host_with_a_stock_sdk_serves_on_when_its_machine_shuts_down() {
     become_agent_if_asked();
     let (folder, (sender, events)) = (tempfile::tempdir().unwrap(), mpsc::channel());
     let coordinator = coordinator(Duration::ZERO, Default::default(), move |event| {
-        if !matches!(event, Seen::Progress | Seen::Status) {
+        if !matches!(event, Seen::Offer(..) | Seen::Progress | Seen::Status) {
             sender.send(matches!(event, Seen::Trace(..))).unwrap();
         }
     });
