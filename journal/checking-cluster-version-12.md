@@ -26,6 +26,8 @@ Any change to the messages moves the simulator's noisy figures, and two tests to
 - [A starved tier](bugs/a-starved-tier-never-caught-up.md) misses its 40 minutes on 6 of 22 seeds, before and after. Its test now takes 20 seeds. Nobody but its author has checked that change yet.
 - After a loss of power, the share of slow traces with a hold must be under 1.5%. On 0.7.0 it averages 1.77% over 16 seeds, and eight of them fail. One more byte in a message took seed 1 to 2.08%, and later changes took it back under. The test is unchanged, and will fail again.
 
+A search of 6,200 runs no longer showed the late pin beside a slow coordinator. The bug is still there: seed 10034 shows it, and joins that known issue's seeds.
+
 ## Other changed tests
 
 The testers accepted the changes to `undecided`, `late` and `unrecorded`, with these reservations:
