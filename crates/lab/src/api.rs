@@ -131,6 +131,12 @@ impl Metrics {
             self.0.lines().filter(|line| !line.starts_with('#') && parts.iter().all(|part| line.contains(part)));
         series.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok()).sum()
     }
+
+    /// Every series by its name and labels, less the prefix.
+    pub fn series(&self, prefix: &str) -> BTreeMap<&str, f64> {
+        let pairs = self.0.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.rsplit_once(' '));
+        pairs.filter_map(|(name, value)| Some((name.trim_start_matches(prefix), value.parse().ok()?))).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

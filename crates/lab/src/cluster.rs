@@ -143,6 +143,8 @@ pub struct Site {
     children: Vec<(String, Child)>,
     pub dir: PathBuf,
     pub logs: PathBuf,
+    /// In place of the [`product`].
+    pub program: Option<PathBuf>,
 }
 
 impl Site {
@@ -150,7 +152,7 @@ impl Site {
     pub fn new(dir: PathBuf, logs: Option<PathBuf>) -> Result<Self> {
         let make = |dir: &Path| std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()));
         make(&dir)?;
-        let site = Self { up: None, children: Vec::new(), logs: dir.join("logs"), dir };
+        let site = Self { up: None, children: Vec::new(), logs: dir.join("logs"), dir, program: None };
         match logs {
             Some(logs) => {
                 make(&logs)?;
@@ -160,6 +162,10 @@ impl Site {
             None => make(&site.logs)?,
         }
         Ok(site)
+    }
+
+    pub fn product(&self) -> Result<PathBuf> {
+        self.program.clone().map_or_else(product, Ok)
     }
 
     fn spawn(&self, name: &str, command: &[String]) -> Result<Child> {
@@ -219,7 +225,8 @@ impl Site {
 
     /// Runs `backtrail up` with these flags, and returns once every node is ready.
     pub async fn up(&mut self, flags: Vec<String>) -> Result<Manifest> {
-        let start = [product()?.display().to_string(), "up".into(), "--dir".into(), self.dir.display().to_string()];
+        let start =
+            [self.product()?.display().to_string(), "up".into(), "--dir".into(), self.dir.display().to_string()];
         let up = self.spawn("up", &[&start[..], &flags].concat())?;
         let up = self.up.insert(up);
         while !self.dir.join("cluster.json").exists() {

@@ -19,7 +19,7 @@ enum Command {
     /// Play a file of requests through the SDK into a running `backtrail up`
     Replay(replay::Args),
     /// Start a cluster, load it, inject a scenario's faults and check every promise
-    Run(run::Args),
+    Run(Box<run::Args>),
     /// Do one machine's share of a run across many; give each the same flags but --index
     Machine(Box<machines::Args>),
     /// Write the certificates and the token for a run across machines
@@ -39,7 +39,7 @@ async fn execute(command: Command) -> Result<bool> {
     let work = async {
         match command {
             Command::Replay(args) => replay::run(args).await.map(|()| true),
-            Command::Run(args) => run::run(args).await,
+            Command::Run(args) => run::run(*args).await,
             Command::Machine(args) => machines::run(*args).await,
             Command::Credentials { dir } => machines::credentials::write(&dir).map(|()| true),
             Command::Play { part } => run::play(&part).await.map(|()| true),

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::check::audit::{Audit, Audited};
 use crate::check::expectations::Evidence;
-use crate::check::gates::{Storm, load_readings};
+use crate::check::gates::{Gate, Storm, load_readings};
 use crate::check::misses::Misses;
 use crate::check::sweep::Limits;
 use crate::check::{Circumstances, Harm, Promise, deadlines, ledger};
@@ -43,9 +43,9 @@ pub struct Checking {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     check_one_in: u16,
 
-    /// Stop reading back after this long. The report says what share was checked
-    #[arg(long, value_name = "N", default_value_t = 300, value_parser = value_parser!(u32).range(1..))]
-    check_seconds: u32,
+    /// Stop reading back after this long. The report says what share was checked [default: 300, or 10 under pressure]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    check_seconds: Option<u32>,
 }
 
 pub struct Trial {
@@ -90,7 +90,8 @@ impl Trial {
                 .ring_lost = true;
         }
         let stores = subject.stores.all();
-        let time = Duration::from_secs(checking.check_seconds.into());
+        let usual_s = if setting.capped.is_some() { 10 } else { 300 };
+        let time = Duration::from_secs(checking.check_seconds.unwrap_or(usual_s).into());
         let limits = || Limits {
             sample_until: Instant::now() + time,
             settle_until: Instant::now() + subject.clock.until(((ended_s + SETTLE_S) * 1e6) as u64).max(LEAST_SETTLE),
@@ -104,7 +105,7 @@ impl Trial {
         polled.findings.add(Promise::Scenario, "not read back", "this report is from the polls alone".into());
         report.set_findings(polled.findings);
         write(&report, path)?;
-        if polled.outcomes.len() > LARGE_RUN {
+        if polled.outcomes.len() > LARGE_RUN && setting.capped.is_none() {
             eprintln!("By the polls alone, {:.1} s after the load:\n{}", since(&subject, ended_s), report.figures());
         }
 
@@ -141,10 +142,13 @@ impl Trial {
                 .for_each(|host| findings.add(Promise::Scenario, "ring overflowed", format!("host-{host}")));
         }
         let mut report = Report::new(setting, &audit, &audited, accounts, misses, &timeline);
-        Evidence { report: &report, audit: &audit, audited: &audited, timeline: &timeline }
-            .check(&expects, &mut findings);
+        let evidence = Evidence { report: &report, audit: &audit, audited: &audited, timeline: &timeline };
+        evidence.check(&expects, &mut findings);
         if report.setting.timed {
-            report.gate_readings = report.setting.gate.readings(&Storm::of(&report, &audit, &audited));
+            if let Gate::Pressure(demand) = report.setting.gate {
+                report.gate_readings = evidence.pressure_readings(demand, &findings);
+            }
+            report.gate_readings.extend(report.setting.gate.readings(&Storm::of(&report, &audit, &audited)));
             report.gate_readings.extend(load_readings(&audit.watched.book.totals));
         }
         for reading in report.gate_readings.iter().filter(|reading| !reading.holds()) {

@@ -1,4 +1,5 @@
-//! A short version of every scenario, on real processes. They are untimed, so they judge answers and not speed.
+//! A short version of every scenario, on real processes. They are untimed, so they judge answers and not speed. Those of
+//! pressure are about speed alone, and have no short version.
 
 mod common;
 mod verdicts;
@@ -108,7 +109,7 @@ fn run_short((name, flags): (&str, String)) -> Result<(), String> {
 #[test]
 fn every_scenario_keeps_the_promises() {
     assert!(BOTH_WAYS.iter().all(|(name, _)| scenario::all().any(|own| own.name == *name && own.export_wait)));
-    let waiting = Mutex::new(scenario::all().flat_map(plays));
+    let waiting = Mutex::new(scenario::all().filter(|scenario| !scenario.is_capped()).flat_map(plays));
     let next = || waiting.lock().unwrap().next();
     let failures: Vec<String> = std::thread::scope(|scope| {
         let work = || std::iter::from_fn(next).filter_map(|play| run_short(play).err()).collect::<Vec<_>>();

@@ -38,7 +38,7 @@ pub fn whole_after_ms(outcome: &Outcome, sighting: Sighting) -> Option<u32> {
     (outcome.is_read || complete_ms <= DEADLINE_MS || !is_on_time).then_some(complete_ms.min(whole_ms))
 }
 
-/// The time from a trigger to its pin on one host.
+/// The time from a trigger to its pin on one host, less the stalls that no product could avoid.
 pub struct PinTime<'a> {
     probe: &'a PinProbe,
     pub at_least_ms: u32,
@@ -57,8 +57,11 @@ pub fn pins<'a>(audit: &'a Audit, audited: &'a Audited) -> impl Iterator<Item = 
         let stamped_ms = if outcome.stamped_ms == NEVER { 0 } else { outcome.stamped_ms };
         let missing_ms = probe.last_missing_ms(stamped_ms.saturating_sub(audit.circumstances.skew_ms));
         let is_telling = missing_ms.is_some() || !probe.is_overdue && probe.pinned_ms != NEVER;
-        let at_least_ms = missing_ms.unwrap_or_default().saturating_sub(fired_ms);
-        let at_most_ms = if probe.pinned_ms == NEVER { at_least_ms } else { probe.pinned_ms.saturating_sub(fired_ms) };
+        let mut triggers = audit.watched.book.page(probe.key).triggers.iter();
+        let first = triggers.find(|fact| fact.key == probe.key && fact.at_ms() == fired_ms)?;
+        let after = |ms| audit.circumstances.stalls.running_ms([first.host, probe.host], fired_ms..ms);
+        let at_least_ms = after(missing_ms.unwrap_or_default());
+        let at_most_ms = if probe.pinned_ms == NEVER { at_least_ms } else { after(probe.pinned_ms) };
         let harm = audit.circumstances.harm(probe.host);
         let is_live =
             !(harm.silent || harm.loses_data()) || !harm.overlaps(began_ms, fired_ms.saturating_add(at_most_ms));

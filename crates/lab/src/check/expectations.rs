@@ -44,7 +44,7 @@ impl Evidence<'_> {
         }
     }
 
-    fn stream(&self, name: &str) -> (usize, &StreamReport) {
+    pub(super) fn stream(&self, name: &str) -> (usize, &StreamReport) {
         self.report
             .by_stream
             .iter()
@@ -211,7 +211,7 @@ impl Evidence<'_> {
 }
 
 /// Only what passes the wait for a first export is doubled, or the limit would be beyond the 10 s.
-fn doubled(wait_ms: u32, export_wait_ms: u32) -> u32 {
+pub(super) fn doubled(wait_ms: u32, export_wait_ms: u32) -> u32 {
     wait_ms + wait_ms.saturating_sub(export_wait_ms) + POLLING_ERROR_MS
 }
 

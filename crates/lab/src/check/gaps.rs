@@ -1,6 +1,7 @@
 //! Holds what a revision declares against what befell the hosts: each gap must be true, and each loss must have the
 //! gap that the evidence allows.
 
+use super::deadlines::DEADLINE_MS;
 use super::judge::{Case, Revision};
 use super::{Harm, Promise};
 use crate::api::Gap;
@@ -91,7 +92,11 @@ impl Case<'_> {
 
     /// Whether the visit's records or its host's answer can have missed a seal: it ran on, or a fault held them up.
     fn may_be_late(&self, place: usize, cut_ms: u32) -> bool {
-        self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms) || self.befell(self.harm(place), "unreachable")
+        let pressed_ms = &self.circumstances.pressed_ms;
+        let was_pressed = self.began_ms() < pressed_ms.end && pressed_ms.start < cut_ms.saturating_add(DEADLINE_MS);
+        self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms)
+            || was_pressed
+            || self.befell(Some(self.process(place).host), "unreachable")
     }
 
     /// No revision need know of a host that has not joined. Its spans are still owed once it has.
@@ -107,10 +112,12 @@ impl Case<'_> {
         self.request.deliveries((0..=place).rfind(is_original).unwrap_or_default() as u32)
     }
 
-    fn befell(&self, harm: Harm, mishap: &str) -> bool {
+    fn befell(&self, host: Option<u32>, mishap: &str) -> bool {
+        let harm = host.map_or(Harm::NONE, |host| self.circumstances.harm(host));
+        let was_stalled = || host.is_some_and(|host| self.circumstances.stalls.may_silence(host, self.began_ms()));
         let is_recent = harm.overlaps(self.began_ms(), NEVER);
         match mishap {
-            "unreachable" => is_recent && (harm.silent || harm.slow),
+            "unreachable" => is_recent && (harm.silent || harm.slow) || was_stalled(),
             "crashed" => is_recent && (harm.application_died || harm.pool_lost),
             "evicted" => is_recent && harm.ring_lost || self.circumstances.evicts,
             "joined" => is_recent && harm.outside,
@@ -150,7 +157,6 @@ impl Case<'_> {
 
     fn is_true(&self, revision: &Revision<'_>, gap: &Gap, cut_ms: u32) -> bool {
         let host = gap.host.as_deref().and_then(host_number);
-        let harm = host.map_or(Harm::NONE, |host| self.circumstances.harm(host));
         let mut on_host = self.places().filter(|&place| Some(self.process(place).host) == host);
         match (gap.reason.as_str(), gap.cause.as_deref()) {
             ("unverified", Some(cause)) if host.is_none() && gap.hosts().count() <= MOST_HOSTS_LISTED => {
@@ -158,9 +164,10 @@ impl Case<'_> {
             }
             ("unverified", Some(cause)) => {
                 let counts_old_pools = cause == "crashed" && self.lacks_entry(revision);
-                let is_in_doubt = |harm: Harm| self.befell(harm, cause) || counts_old_pools && harm.pool_lost;
-                let is_so = |name| host_number(name).is_some_and(|host| is_in_doubt(self.circumstances.harm(host)));
-                gap.hosts().all(is_so)
+                let is_in_doubt = |host| {
+                    self.befell(Some(host), cause) || counts_old_pools && self.circumstances.harm(host).pool_lost
+                };
+                gap.hosts().all(|name| host_number(name).is_some_and(is_in_doubt))
             }
             ("running", None) => on_host.any(|place| self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms)),
             ("late", None) => on_host.any(|place| self.may_be_late(place, cut_ms)),
@@ -170,7 +177,7 @@ impl Case<'_> {
                 let is_unmatched = |place| !self.has_all_of(revision, place) || self.harm(place).loses_data();
                 self.places().filter(may_be_meant).any(is_unmatched)
             }
-            (reason, None) => on_host.next().is_some() && self.befell(harm, reason),
+            (reason, None) => on_host.next().is_some() && self.befell(host, reason),
             _ => false,
         }
     }

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::audit::{Audit, Audited, Outcome};
 use super::deadlines::{DEADLINE_MS, PIN_DEADLINE_MS};
+use super::pressure::Demand;
 use crate::load::Shape;
 use crate::report::{Figures, Report};
 use crate::truth::{NEVER, Totals};
@@ -33,6 +34,8 @@ pub enum Gate {
     SlowAndDead,
     /// None refused, all whole in the end, and all errors in 10 s
     Burst,
+    #[value(skip)]
+    Pressure(Demand),
     /// Only the promises
     #[default]
     None,
@@ -152,6 +155,8 @@ impl Gate {
                 let triggers = none("triggers refused", storm.triggers_refused);
                 vec![refused, triggers, none("traces never whole", storm.all.never_whole), errors]
             }
+            // The others come from `pressure_readings`.
+            Self::Pressure(_) => Vec::new(),
             Self::None => return Vec::new(),
         };
         readings.push(time("slowest pin on a live host, ms", storm.pin_missing_max_ms, PIN_DEADLINE_MS));

@@ -1,7 +1,9 @@
 //! What was done to the hosts, which decides the gaps that are true and the spans that may be lost.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use super::stalls::Stalls;
 use crate::scenario::{Act, Who};
 use crate::truth::NEVER;
 
@@ -68,6 +70,9 @@ impl Harm {
 #[derive(Clone, Debug, Default)]
 pub struct Circumstances {
     pub harms: BTreeMap<u32, Harm>,
+    pub stalls: Stalls,
+    /// The time in which the coordinators were pressed, so that any host's records could miss a seal.
+    pub pressed_ms: Range<u32>,
     /// Pools are meant to evict flagged requests.
     pub evicts: bool,
     /// Triggers may be refused.

@@ -13,7 +13,9 @@ mod harm;
 mod judge;
 pub mod ledger;
 pub mod misses;
+pub mod pressure;
 mod shares;
+mod stalls;
 pub mod sweep;
 mod tally;
 #[cfg(test)]

@@ -3,6 +3,7 @@
 mod text;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use backtrail_model::Class;
 use serde::Serialize;
@@ -14,6 +15,7 @@ use crate::check::gates::{Gate, Reading};
 use crate::check::ledger::Accounts;
 use crate::check::misses::Misses;
 use crate::check::{Findings, Promise};
+use crate::run::Cap;
 use crate::scenario::REAL_RPS_PER_HOST;
 use crate::truth::NEVER;
 use crate::usage::{ROLES, Timeline, Usage};
@@ -52,6 +54,26 @@ pub struct Setting {
     pub export_wait_ms: u32,
     /// Each fault, and when it struck.
     pub faults: Vec<String>,
+    pub capped: Option<Capped>,
+}
+
+/// The bound on the coordinators, in a scenario of pressure.
+#[derive(Clone, Debug, Serialize)]
+pub struct Capped {
+    #[serde(flatten)]
+    pub cap: Cap,
+    /// The whole cluster's, in traces a second.
+    pub capacity: f64,
+    /// For each coordinator and second, the share of the cap that it used.
+    pub used: Vec<Vec<f64>>,
+}
+
+impl Capped {
+    /// The mean over all the coordinators, dead ones too.
+    pub fn used_in(&self, seconds: Range<usize>) -> f64 {
+        let sum: f64 = self.used.iter().filter_map(|own| own.get(seconds.clone())).flatten().sum();
+        sum / (self.used.len() * seconds.len()).max(1) as f64
+    }
 }
 
 /// The figures of some flagged requests.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::fmt;
 
-use super::{Figures, Pools, Problem, Report, RoleCost, Setting, StreamReport};
+use super::{Capped, Figures, Pools, Problem, Report, RoleCost, Setting, StreamReport};
 use crate::usage::{LAB, ROLES};
 
 const MISSES_SHOWN: usize = 6;
@@ -44,6 +44,10 @@ impl Report {
         let (requests, flagged, lag) = (load.requests_per_s, self.flagged_per_s, load.lag_max_ms);
         writeln!(f, "load      {requests} requests/s, {flagged} flagged/s, at most {lag} ms behind")?;
         writeln!(f, "thinning  {}", load.thinning)?;
+        if let Some(Capped { cap, capacity, .. }) = &setting.capped {
+            let (each, unit, pool) = (cap.cap, cap.unit(), setting.pool_size >> 20);
+            writeln!(f, "capacity  {capacity} traces/s, with {each} {unit} for each coordinator; pools of {pool} MiB")?;
+        }
         setting.faults.iter().take(20).try_for_each(|fault| writeln!(f, "fault     {fault}"))?;
         writeln!(f, "traces    {}", self.figures)?;
         for stream in self.by_stream.iter().filter(|stream| (1..self.figures.flagged).contains(&stream.figures.flagged))
@@ -101,13 +105,16 @@ impl Report {
         let (per_core, best) = (self.traces_per_s_per_coordinator_core, self.best_stored_per_s);
         writeln!(f, "          {per_core} traces/s for each coordinator core; at best {best} stored/s")?;
         let is_phase = |stream: &&StreamReport| stream.figures.flagged > 0 && stream.until_s - stream.from_s > 2.0;
-        for StreamReport { name, stored_per_s, cost, .. } in self.by_stream.iter().filter(is_phase) {
+        for StreamReport { name, from_s, until_s, stored_per_s, cost, .. } in self.by_stream.iter().filter(is_phase) {
             let [agents, coordinators, stores] = [cost.agent_cores, cost.coordinator_cores, cost.store_cores];
             write!(
                 f,
                 "          during {name}: {stored_per_s} stored/s, {:.1} MB/s; ",
                 cost.network_bytes_per_s / 1e6
             )?;
+            if let Some(capped) = &setting.capped {
+                write!(f, "{:.0}% of the caps; ", 100.0 * capped.used_in(*from_s as usize..*until_s as usize))?;
+            }
             writeln!(f, "cores: agents {agents:.2}, coordinators {coordinators:.2}, store nodes {stores:.2}")?;
         }
         if let Pools { evicting, history_ms: [Some(least), Some(median), Some(most)] } = self.pools {

@@ -1,10 +1,13 @@
 //! `backtrail-lab run`: one scenario on a cluster of its own, on this machine.
 
+mod bound;
 mod cores;
 mod files;
+mod governor;
 mod network;
 mod refusals;
 mod saboteur;
+mod series;
 mod slowness;
 
 use std::path::{Path, PathBuf};
@@ -17,6 +20,8 @@ use clap::value_parser;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::unbounded_channel;
 
+use self::bound::Bound;
+pub(crate) use self::bound::Cap;
 use self::cores::Cores;
 use self::saboteur::{APPLICATIONS, Saboteur};
 use self::slowness::Slowness;
@@ -24,8 +29,8 @@ use crate::cluster::{Node, Site, eventually, free_address};
 use crate::load::{Stream, Topology, host_number};
 use crate::part::{CHECKER, Part, Script};
 use crate::player::{USUAL_RING_BYTES, threads_for};
-use crate::report::Setting;
-use crate::scenario::{self, Expect, Scenario, Size, Who, ZONES};
+use crate::report::{Capped, Setting};
+use crate::scenario::{self, Expect, Scenario, Size, Who, ZONES, pressure};
 use crate::truth::Clock;
 use crate::usage::await_warmth;
 use crate::verdict::{Checking, Trial};
@@ -40,12 +45,12 @@ pub struct Args {
     #[arg(value_parser = scenario::parser(|_| true))]
     scenario: &'static Scenario,
 
-    /// The number of agents
-    #[arg(long, value_name = "N", default_value_t = 200)]
+    /// The number of agents [default: 200, or 60 under pressure]
+    #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(i64::from(Topology::MIN_HOSTS)..=20_000))]
-    hosts: u32,
+    hosts: Option<u32>,
 
-    /// Requests played a second, flagged or not [default: the scenario's, in proportion to the hosts]
+    /// Requests played a second, flagged or not; under pressure, the capacity [default: the scenario's, or measured]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     rps: Option<u32>,
 
@@ -60,6 +65,22 @@ pub struct Args {
     /// What makes a node slow, in the scenarios that have one
     #[arg(long, value_name = "KIND", default_value = "bandwidth")]
     slowness: Slowness,
+
+    /// What bounds the coordinators, in the scenarios of pressure
+    #[arg(long, value_name = "KIND", default_value = "link")]
+    bound: Bound,
+
+    /// Each coordinator's MB a second, or its cores [default: 6, or 0.3]
+    #[arg(long, value_name = "N", value_parser = positive)]
+    cap: Option<f64>,
+
+    /// The product's program [default: the `backtrail` beside this one]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+
+    /// Write every coordinator's metrics here, as a line of JSON for each second
+    #[arg(long, value_name = "FILE")]
+    metrics: Option<PathBuf>,
 
     /// The program to which tier-upgrade rolls the nodes [default: the one that they ran]
     #[arg(long, value_name = "FILE")]
@@ -121,6 +142,23 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("give a number from 0 to 1")
 }
 
+fn positive(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|number| (0.01..1e6).contains(number)).ok_or("give a number from 0.01 to a million")
+}
+
+impl Args {
+    fn cap(&self) -> Cap {
+        Cap::new(self.bound, self.cap)
+    }
+
+    fn site(&self) -> Result<Site> {
+        let dir = std::path::absolute(&self.dir)?.join(format!("backtrail-lab-{:08x}", rand::random::<u32>()));
+        let mut site = Site::new(dir, self.logs.clone())?;
+        site.program = self.program.as_ref().map(std::path::absolute).transpose()?;
+        Ok(site)
+    }
+}
+
 struct Run<'a> {
     args: &'a Args,
     scenario: &'a Scenario,
@@ -131,50 +169,77 @@ struct Run<'a> {
 /// Tells whether the run passed.
 pub async fn run(args: Args) -> Result<bool> {
     let scenario = &args.scenario.with_export_wait(args.checking.export_wait);
-    let size = scenario.size(args.hosts, args.rps, args.seconds, args.flagged)?;
-    let mut setting = Setting {
-        marked_ids: args.marked_ids,
-        scenario: scenario.name.into(),
-        seed: args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
-        seconds: size.seconds,
-        hosts: size.hosts,
-        coordinators: args.coordinators.unwrap_or_else(|| scenario.coordinators_for(&size)) as usize,
-        stores: args.stores.unwrap_or(scenario.stores) as usize,
-        machines: 1,
-        cores_of_checker: crate::cores(),
-        // An untimed run may be on a machine that has no core to spare.
-        cores_set_apart: [
-            args.coordinator_cores
-                .map(usize::from)
-                .or((scenario.coordinator_cores)(&size).filter(|_| !args.checking.untimed)),
-            args.store_cores.map(usize::from),
-        ],
-        pool_size: args.pool_size.unwrap_or(scenario.pool_size_for(
-            &(scenario.streams)(&size),
-            size.hosts,
-            POOLS_BUDGET,
-        )?),
-        tls: args.up_flags.iter().any(|flag| flag == "--tls"),
-        timed: !args.checking.untimed,
-        gate: scenario.gate,
-        export_wait_ms: scenario.export_wait_ms(),
-        ..Setting::default()
-    };
-    let has_faults = scenario.has_faults();
-    let has_spares =
-        setting.coordinators >= scenario.coordinators as usize && setting.stores >= scenario.stores as usize;
-    let (coordinators, stores) = (scenario.coordinators, scenario.stores);
-    ensure!(has_spares || !has_faults, "this scenario needs {coordinators} coordinators and {stores} store nodes");
     if let Some(path) = &args.report {
         std::fs::write(path, "").with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let dir = std::path::absolute(&args.dir)?.join(format!("backtrail-lab-{:08x}", rand::random::<u32>()));
-    let mut site = Site::new(dir, args.logs.clone())?;
-    setting.store_medium = site.medium().into();
-    Run { args: &args, scenario, size, setting }.on(&mut site).await
+    let hosts = args.hosts.unwrap_or(scenario.hosts);
+    let rps = match args.rps {
+        None if scenario.is_capped() => Some(measure_capacity(&args, hosts).await?),
+        given => given,
+    };
+    let run = Run::new(&args, scenario, scenario.size(hosts, rps, args.seconds, args.flagged)?)?;
+    let mut site = args.site()?;
+    run.on(&mut site).await?.judge(args.report.as_deref()).await
 }
 
-impl Run<'_> {
+/// Plays a ramp into a cluster like the scenario's.
+async fn measure_capacity(args: &Args, hosts: u32) -> Result<u32> {
+    let (cap, scenario) = (args.cap(), &pressure::SIZING);
+    let low_rate = cap.low_rate() * f64::from(args.coordinators.unwrap_or(scenario.coordinators));
+    let mut run = Run::new(args, scenario, scenario.size(hosts, Some(low_rate as u32), None, None)?)?;
+    run.setting.timed = false;
+    let Trial { watched, setting, .. } = run.on(&mut args.site()?).await?;
+    let capped = setting.capped.context("the ramp has no cap")?;
+    let seconds = watched.tier.seconds.iter().enumerate();
+    let seconds = Vec::from_iter(seconds.map(|(second, work)| (work.stored, capped.used_in(second..second + 1))));
+    let ramp = Vec::from_iter(seconds.iter().map(|(stored, used)| format!("{stored} at {:.0}%", 100.0 * used)));
+    eprintln!("Traces stored in each second of the ramp, and the share of the caps used: {}.", ramp.join(", "));
+    let capacity = bound::capacity(&seconds);
+    ensure!(capacity >= 1.0, "the ramp stored nothing");
+    eprintln!("The capacity is {capacity} traces/s. `--rps {capacity}` skips this step.");
+    Ok(capacity as u32)
+}
+
+impl<'a> Run<'a> {
+    fn new(args: &'a Args, scenario: &'a Scenario, size: Size) -> Result<Self> {
+        let pool_size = match args.pool_size {
+            Some(given) => given,
+            None if scenario.is_capped() => pressure::pool_size(scenario, &size),
+            None => scenario.pool_size_for(&(scenario.streams)(&size), size.hosts, POOLS_BUDGET)?,
+        };
+        let setting = Setting {
+            marked_ids: args.marked_ids,
+            scenario: scenario.name.into(),
+            seed: args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            seconds: size.seconds,
+            hosts: size.hosts,
+            coordinators: args.coordinators.unwrap_or_else(|| scenario.coordinators_for(&size)) as usize,
+            stores: args.stores.unwrap_or(scenario.stores) as usize,
+            machines: 1,
+            cores_of_checker: crate::cores(),
+            // An untimed run may be on a machine that has no core to spare.
+            cores_set_apart: [
+                args.coordinator_cores
+                    .map(usize::from)
+                    .or((scenario.coordinator_cores)(&size).filter(|_| !args.checking.untimed)),
+                args.store_cores.map(usize::from),
+            ],
+            pool_size,
+            capped: scenario.is_capped().then(|| Capped { cap: args.cap(), capacity: size.rps, used: Vec::new() }),
+            tls: args.up_flags.iter().any(|flag| flag == "--tls"),
+            timed: !args.checking.untimed,
+            gate: scenario.gate,
+            export_wait_ms: scenario.export_wait_ms(),
+            ..Setting::default()
+        };
+        let has_faults = scenario.has_faults();
+        let has_spares =
+            setting.coordinators >= scenario.coordinators as usize && setting.stores >= scenario.stores as usize;
+        let (coordinators, stores) = (scenario.coordinators, scenario.stores);
+        ensure!(has_spares || !has_faults, "this scenario needs {coordinators} coordinators and {stores} store nodes");
+        Ok(Self { args, scenario, size, setting })
+    }
+
     fn up_flags(&self) -> Vec<String> {
         let Setting { hosts, coordinators, stores, pool_size, .. } = self.setting;
         let changes = self.scenario.changes_at(&self.size);
@@ -185,7 +250,8 @@ impl Run<'_> {
         let retention = self.scenario.retention_s.map(|seconds| (Role::Store, format!("--retention {seconds}s")));
         let threads = self.setting.cores_set_apart[0]
             .or((self.scenario.coordinator_cores)(&self.size))
-            .map(|cores| cores.div_ceil(coordinators));
+            .map(|cores| cores.div_ceil(coordinators))
+            .or(self.setting.capped.as_ref().and_then(|capped| capped.cap.threads()));
         let threads = threads.map(|threads| (Role::Coordinator, format!("--threads {threads}")));
         let of_roles = self.scenario.node_flags(&self.size).into_iter().chain(retention).chain(threads);
         let of_roles = of_roles.map(|(role, flags)| format!("--{role}-flags={flags}"));
@@ -200,8 +266,15 @@ impl Run<'_> {
 
     async fn saboteur<'s>(&self, site: &'s mut Site) -> Result<Saboteur<'s>> {
         let manifest = site.up(self.up_flags()).await?;
-        let mut saboteur =
-            Saboteur::new(site, &manifest, self.scenario, &self.size, self.setting.seed, self.args.slowness)?;
+        let mut saboteur = Saboteur::new(
+            site,
+            &manifest,
+            self.scenario,
+            &self.size,
+            self.setting.seed,
+            self.args.slowness,
+            self.args.cap(),
+        )?;
         saboteur.upgrade_to.clone_from(&self.args.upgrade_to);
         saboteur.prepare(self.scenario.steps).await?;
         Ok(saboteur)
@@ -263,9 +336,10 @@ impl Run<'_> {
         Ok(())
     }
 
-    async fn on(self, site: &mut Site) -> Result<bool> {
+    async fn on(mut self, site: &mut Site) -> Result<Trial> {
+        self.setting.store_medium = site.medium().into();
         let mut saboteur = self.saboteur(site).await?;
-        if self.setting.timed {
+        if self.setting.timed || self.scenario.is_capped() {
             let tier = [Role::Coordinator, Role::Store].map(|role| &saboteur.nodes[role as usize]);
             await_warmth(&Vec::from_iter(tier.into_iter().flatten().map(|node| node.pid))).await;
         }
@@ -307,8 +381,17 @@ impl Run<'_> {
             bulletin.facts.into_iter().for_each(|batch| _ = facts.send(batch));
         });
         let steps = self.scenario.all_steps(&self.size);
+        let (coordinators, gauge) = (saboteur.nodes[Role::Coordinator as usize].clone(), saboteur.gauge());
+        let until_s = part.script.stop_s as u32;
+        let is_followed = self.args.metrics.is_some() || self.scenario.is_capped();
+        let coordinators = if is_followed { &coordinators[..] } else { &[] };
+        let followed = series::record(&subject, coordinators, gauge, until_s, self.args.metrics.as_deref());
         let struck = saboteur.strike(&steps, self.size.seconds, clock, &subject.stores);
-        tokio::try_join!(played, struck)?;
+        let ((), (), used) = tokio::try_join!(played, struck, followed)?;
+        if let Some(capped) = &mut self.setting.capped {
+            capped.used = used;
+            saboteur.circumstances.pressed_ms = pressure::pressed_ms(&subject.schedule.streams);
+        }
         let ended_s = clock.us() as f64 / 1e6;
         let watched = watcher.finish(self.setting.timed).await?;
         saboteur.release_all(clock);
@@ -323,7 +406,7 @@ impl Run<'_> {
         let unshown = unshown.map(|error| ("refusals not shown", format!("{error:#}")));
 
         let is_held_back = (self.scenario.coordinator_cores)(&self.size).is_some() && self.setting.timed;
-        let trial = Trial {
+        Ok(Trial {
             subject,
             watched,
             circumstances: saboteur.circumstances,
@@ -334,8 +417,7 @@ impl Run<'_> {
             checking: self.args.checking,
             ended_s,
             troubles: disk_kept.into_iter().chain(died).chain(unshown).collect(),
-        };
-        trial.judge(self.args.report.as_deref()).await
+        })
     }
 
     fn unexpected_deaths(&self, saboteur: &Saboteur<'_>) -> Vec<(&'static str, String)> {

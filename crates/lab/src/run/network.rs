@@ -26,6 +26,8 @@ const RECEIVE_BUFFER_BYTES: u32 = 128 << 10;
 const CHUNKS_IN_FLIGHT: usize = 1024;
 /// Timers are only good to a millisecond, so an interface may run this far ahead of its rate.
 const BURST: Duration = Duration::from_millis(5);
+/// The same for one that must carry its whole rate, though the relay is woken late on a busy machine.
+const LONG_BURST: Duration = Duration::from_millis(20);
 
 /// What a node's interface does to its traffic, in each direction.
 #[derive(Clone, Debug, Default)]
@@ -33,9 +35,19 @@ pub struct Conditions {
     /// The nodes that it cannot reach. Their bytes wait, and none is lost, as TCP would have it.
     pub cut_from: Vec<String>,
     pub bytes_per_s: Option<f64>,
+    /// In place of that, a limit on what it sends alone.
+    pub sent_per_s: Option<f64>,
     pub one_way: Duration,
     /// The share of chunks that come two round trips late and hold up those behind them, as a lost packet does.
     pub loss: f64,
+}
+
+impl Conditions {
+    /// Its bytes a second in one direction, and how far it may run ahead of them.
+    fn limit(&self, direction: usize) -> Option<(f64, Duration)> {
+        let sent = self.sent_per_s.filter(|_| direction == SENT).map(|rate| (rate, LONG_BURST));
+        sent.or(self.bytes_per_s.map(|rate| (rate, BURST)))
+    }
 }
 
 /// One node's connection to the network. Arrays are for what it sends and what it receives.
@@ -61,17 +73,22 @@ impl Interface {
         self.bytes[SENT].load(Relaxed).max(self.bytes[RECEIVED].load(Relaxed))
     }
 
+    pub fn sent(&self) -> u64 {
+        self.bytes[SENT].load(Relaxed)
+    }
+
     /// Waits until a chunk has passed, and returns its further time on the way.
     async fn pass(&self, direction: usize, len: usize, peer: &str) -> Duration {
         let mut conditions = self.conditions.subscribe();
         conditions.wait_for(|now| !now.cut_from.iter().any(|name| name == peer)).await.ok();
-        let Conditions { bytes_per_s, one_way, loss, .. } = *conditions.borrow();
+        let Conditions { one_way, loss, .. } = *conditions.borrow();
+        let limit = conditions.borrow().limit(direction);
         self.bytes[direction].fetch_add(len as u64, Relaxed);
-        if let Some(rate) = bytes_per_s {
+        if let Some((rate, burst)) = limit {
             let passed = {
                 let mut busy_until = self.busy_until[direction].lock().unwrap_or_else(PoisonError::into_inner);
                 *busy_until = (*busy_until).max(Instant::now()) + Duration::from_secs_f64(len as f64 / rate);
-                *busy_until - BURST
+                *busy_until - burst
             };
             wait_until(passed).await;
         }
@@ -147,7 +164,7 @@ impl Network {
         let read = async move {
             let mut buffer = vec![0; CHUNK_BYTES];
             loop {
-                let is_narrow = ends.iter().any(|(end, ..)| end.conditions.borrow().bytes_per_s.is_some());
+                let is_narrow = ends.iter().any(|(end, way, _)| end.conditions.borrow().limit(*way).is_some());
                 let len = from.read(&mut buffer[..if is_narrow { NARROW_CHUNK_BYTES } else { CHUNK_BYTES }]).await?;
                 let mut delay = Duration::ZERO;
                 for (end, direction, peer) in &ends {
@@ -203,6 +220,7 @@ mod tests {
     async fn a_caller_s_conditions_hold_up_the_links_that_it_makes() {
         let (free, ms) = (Conditions::default, Duration::from_millis);
         assert!(crossing(Conditions { bytes_per_s: Some(1e6), ..free() }, 300_000).await >= Some(ms(290)));
+        assert!(crossing(Conditions { sent_per_s: Some(1e6), ..free() }, 300_000).await >= Some(ms(275)));
         assert!(crossing(Conditions { one_way: ms(40), loss: 1.0, ..free() }, 10).await >= Some(ms(200)));
         assert_eq!(crossing(Conditions { cut_from: vec!["callee".into()], ..free() }, 10).await, None);
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 
 use crate::api::Refused;
-use crate::cluster::{Site, eventually, product};
+use crate::cluster::{Site, eventually};
 use crate::watch::Subject;
 
 /// Longer than the log's pause between lines.
@@ -23,7 +23,7 @@ async fn look(site: &Site, subject: &Subject, is_harmed: impl Fn(&str) -> bool) 
     let rows = refusals.iter().filter_map(|row| Some((row, row.host.as_deref().filter(|host| !is_harmed(host))?)));
     let Some((Refused { class, reason, .. }, host)) = rows.max_by_key(|(row, _)| row.count) else { return Ok(()) };
 
-    let mut status = tokio::process::Command::new(product()?);
+    let mut status = tokio::process::Command::new(site.product()?);
     let status = status.args(["status", "--all", "--dir"]).arg(&site.dir).kill_on_drop(true).output().await?;
     let is_row = |line: &str| line.split_whitespace().skip(1).eq([class.name(), reason, host]);
     let is_listed = String::from_utf8_lossy(&status.stdout).lines().any(is_row);

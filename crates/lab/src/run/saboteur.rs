@@ -2,20 +2,22 @@
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use backtrail_node::Role;
 use rustix::process::Signal;
 
+use super::bound::{Bound, Cap};
 use super::files;
+use super::governor::Governor;
 use super::network::{Conditions, Network};
 use super::slowness::{Brakes, Slowness};
 use crate::api::Api;
 use crate::check::Circumstances;
-use crate::cluster::{Manifest, Node, Site, eventually, product};
+use crate::cluster::{Manifest, Node, Site, eventually};
 use crate::load::host_name;
-use crate::random::Random;
+use crate::random::{Random, mix};
 use crate::scenario::{Act, Scenario, Size, Step, Who, ZONES};
 use crate::slow_disk;
 use crate::truth::Clock;
@@ -25,6 +27,8 @@ use crate::watch::Stores;
 const PATIENCE: Duration = Duration::from_secs(90);
 /// Time for the nodes to notice a change before the load, and to dial again.
 const REDIAL: Duration = Duration::from_secs(3);
+/// Hosts stall in so many groups, as the guests of so many machines would.
+const STALL_GROUPS: usize = 6;
 
 pub struct Saboteur<'a> {
     pub site: &'a mut Site,
@@ -36,6 +40,8 @@ pub struct Saboteur<'a> {
     pub random: Random,
     network: Network,
     brakes: Brakes,
+    cap: Cap,
+    governor: Governor,
     pub circumstances: Circumstances,
     pub history: Vec<String>,
     /// The processes that were ended on purpose.
@@ -64,8 +70,12 @@ fn places(who: Who, nodes: &[Vec<Node>], victims: &[u32]) -> (usize, Vec<usize>)
     }
 }
 
-fn is_on_network(act: Act, slowness: Slowness) -> bool {
-    matches!(act, Act::CutOff | Act::CutFromOne) || act == Act::Measure && slowness.is_on_network()
+fn is_on_network(act: Act, slowness: Slowness, cap: Cap) -> bool {
+    match act {
+        Act::Measure => slowness.is_on_network(),
+        Act::Cap => cap.bound == Bound::Link,
+        _ => matches!(act, Act::CutOff | Act::CutFromOne),
+    }
 }
 
 impl<'a> Saboteur<'a> {
@@ -76,6 +86,7 @@ impl<'a> Saboteur<'a> {
         size: &Size,
         seed: u64,
         slowness: Slowness,
+        cap: Cap,
     ) -> Result<Self> {
         let [mut agents, coordinators, stores] = Role::ALL.map(|role| manifest.with_role(role));
         for name in (agents.len() as u32..size.hosts).map(host_name) {
@@ -84,13 +95,15 @@ impl<'a> Saboteur<'a> {
         }
         let nodes = [agents, coordinators, stores, Vec::new()];
         let mut relayed = Vec::new();
-        for step in scenario.steps.iter().filter(|step| is_on_network(step.1, slowness)) {
+        for step in scenario.steps.iter().filter(|step| is_on_network(step.1, slowness, cap)) {
             let (role, places) = places(step.2, &nodes, &size.victims);
             relayed.extend(places.into_iter().map(|place| (nodes[role][place].name.clone(), nodes[role][place].pid)));
         }
         let network = Network::new(relayed);
         Ok(Self {
             brakes: Brakes::new(slowness, network.clone(), &site.dir),
+            cap,
+            governor: Governor::default(),
             site,
             nodes,
             victims: size.victims.clone(),
@@ -108,7 +121,7 @@ impl<'a> Saboteur<'a> {
     /// Sets up what the steps need, and takes those from before the load.
     pub async fn prepare(&mut self, steps: &[Step]) -> Result<()> {
         let slowness = self.brakes.slowness;
-        if steps.iter().any(|step| is_on_network(step.1, slowness)) {
+        if steps.iter().any(|step| is_on_network(step.1, slowness, self.cap)) {
             self.insert_relays().await?;
         }
         if let Some(step) = steps.iter().find(|step| step.1 == Act::Measure && slowness == Slowness::Disk) {
@@ -140,6 +153,19 @@ impl<'a> Saboteur<'a> {
     pub fn release_all(&mut self, clock: Clock) {
         self.nodes.iter().flatten().for_each(|node| self.brakes.release(node));
         self.circumstances.harms.values_mut().filter(|harm| harm.slow).for_each(|harm| harm.until_ms = clock.ms());
+        let ms = |time: Instant| clock.ms().saturating_sub(time.elapsed().as_millis() as u32);
+        let release = |node| Vec::from_iter(self.governor.release(node).iter().map(|it| ms(it.start)..ms(it.end)));
+        let [hosts, coordinators, ..] = self.nodes.each_ref().map(|nodes| Vec::from_iter(nodes.iter().map(release)));
+        if hosts.iter().any(|stalls| !stalls.is_empty()) {
+            self.circumstances.stalls.hosts = (0..).zip(hosts).collect();
+            self.circumstances.stalls.coordinators = coordinators;
+        }
+    }
+
+    /// Tells what a coordinator has used so far, in seconds of the cap.
+    pub fn gauge(&self) -> impl Fn(&Node) -> f64 + use<> {
+        let (cap, network) = (self.cap, self.network.clone());
+        move |node| cap.used_s(node, &network)
     }
 
     fn account(&mut self, act: Act, who: Who, from_ms: u32, until_ms: u32) {
@@ -163,6 +189,13 @@ impl<'a> Saboteur<'a> {
             Act::Slow | Act::Limit => {
                 let share = if act == Act::Slow { 1.0 / 3.0 } else { 1.0 };
                 note = nodes.iter().map(|node| self.brakes.slow(node, share)).collect::<Result<_>>()?;
+            }
+            Act::Stall => {
+                let groups = if role == Role::Agent as usize { STALL_GROUPS } else { nodes.len() };
+                let (seed, start, all) = (self.random.bits(), Instant::now(), nodes.len());
+                for (place, node) in nodes.iter().enumerate() {
+                    self.governor.stall(node, mix(seed, (place * groups / all) as u64), start);
+                }
             }
             _ => {
                 for node in &mut nodes {
@@ -228,7 +261,12 @@ impl<'a> Saboteur<'a> {
             }
             Act::Measure => self.brakes.measure(node)?,
             Act::Reconnect | Act::Recover => self.brakes.release(node),
-            Act::Kill | Act::Stop | Act::Leave | Act::Slow | Act::Limit => unreachable!("done for all at once"),
+            Act::Cap => self.cap.hold(node, 1.0, &self.network, &self.governor)?,
+            Act::CapQuarter => self.cap.hold(node, 0.25, &self.network, &self.governor)?,
+            Act::EndStalls => self.governor.end_stalls(node),
+            Act::Kill | Act::Stop | Act::Leave | Act::Slow | Act::Limit | Act::Stall => {
+                unreachable!("done for all at once")
+            }
         }
         Ok(())
     }
@@ -254,6 +292,7 @@ impl<'a> Saboteur<'a> {
 
     async fn end(&mut self, nodes: &[Node], signal: Signal) -> Result<()> {
         self.ended.extend(nodes.iter().map(|node| node.pid));
+        nodes.iter().for_each(|node| _ = self.governor.release(node));
         nodes.iter().for_each(|node| node.signal(signal));
         let have_ended = eventually(PATIENCE, || async { !nodes.iter().any(Node::is_running) }).await;
         ensure!(have_ended, "still running after {PATIENCE:?}");
@@ -315,7 +354,7 @@ impl<'a> Saboteur<'a> {
 
     /// The store removes only a host that has been silent for some time.
     async fn remove_host(&self, node: &Node) -> Result<()> {
-        let program = product()?;
+        let program = self.site.product()?;
         let is_removed = eventually(PATIENCE, || async {
             let mut command = tokio::process::Command::new(&program);
             command.args(["remove-host", &node.name, "--dir"]).arg(&self.site.dir).kill_on_drop(true);
@@ -326,7 +365,7 @@ impl<'a> Saboteur<'a> {
     }
 
     async fn remove_store(&self, node: &Node) -> Result<()> {
-        let mut command = tokio::process::Command::new(product()?);
+        let mut command = tokio::process::Command::new(self.site.product()?);
         command.args(["stores", "remove"]).args(node.flag("--advertise")).kill_on_drop(true);
         for (flag, of_node) in [("--stores", "--peers"), ("--cluster-key", "--cluster-key"), ("--tls-dir", "--tls-dir")]
         {

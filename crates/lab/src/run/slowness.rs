@@ -19,7 +19,7 @@ const SYNC_MS: u32 = 20;
 /// A tenth of the period over which Linux enforces a container's CPU limit, and the rest of it.
 const RUNS_FOR: Duration = Duration::from_millis(10);
 const FROZEN_FOR: Duration = Duration::from_millis(90);
-/// CPU time is counted in ticks of 10 ms, so a node that is nearly idle cannot be measured.
+/// With a third of what it uses when nearly idle, a node could not even keep its links.
 const LEAST_CORES: f64 = 0.03;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

@@ -21,6 +21,10 @@ pub struct Changes {
 }
 
 impl Changes {
+    pub fn in_zones() -> Self {
+        Self { has_zones: true, ..Self::default() }
+    }
+
     pub fn steps(&self, size: &Size) -> impl Iterator<Item = Step> {
         self.steps.iter().map(|&(at_s, act, who)| Step(at_s / size.seconds, act, who))
     }

@@ -5,6 +5,7 @@ mod faults;
 mod fleet;
 mod hidden;
 mod loads;
+pub(crate) mod pressure;
 mod slow;
 mod verdicts;
 
@@ -103,6 +104,12 @@ pub enum Act {
     /// Holds the node to its usual rate.
     Limit,
     Recover,
+    /// Holds a coordinator to the run's cap, or to a quarter of it.
+    Cap,
+    CapQuarter,
+    /// The nodes lose 30% of their time in stalls, until the next step. Hosts stall in groups.
+    Stall,
+    EndStalls,
     CorruptRings,
     TruncateRings,
 }
@@ -208,6 +215,7 @@ impl Size {
 pub struct Scenario {
     pub name: &'static str,
     pub about: &'static str,
+    pub hosts: u32,
     pub rps_per_host: f64,
     /// However few the hosts.
     pub least_rps: f64,
@@ -261,6 +269,11 @@ impl Scenario {
 
     pub fn takes_drafts(&self) -> bool {
         self.expects.iter().any(|expect| matches!(expect, Expect::ShownWithin(_)))
+    }
+
+    /// Its coordinators are held to a cap, and its rates are multiples of the capacity under that.
+    pub fn is_capped(&self) -> bool {
+        self.steps.iter().any(|step| step.1 == Act::Cap)
     }
 
     pub fn has_faults(&self) -> bool {
@@ -336,6 +349,7 @@ impl Scenario {
 pub(crate) const STORM: Scenario = Scenario {
     name: "storm",
     about: "An incident: 37.5 flagged requests a second for each host, with several triggers each",
+    hosts: 200,
     rps_per_host: REAL_RPS_PER_HOST * STORM_SHARE,
     least_rps: 0.0,
     seconds: 30.0,
@@ -365,6 +379,7 @@ pub fn all() -> impl Iterator<Item = &'static Scenario> {
     [loads::SCENARIOS, faults::SCENARIOS, slow::SCENARIOS, hidden::SCENARIOS, verdicts::SCENARIOS, fleet::SCENARIOS]
         .into_iter()
         .flatten()
+        .chain(pressure::SCENARIOS)
 }
 
 /// Reads the name of one of the scenarios that are `offered`.

@@ -79,8 +79,16 @@ fn process_counts(pid: u32) -> Option<(u64, u64)> {
 }
 
 /// The CPU time that the process has used so far, in seconds.
+#[allow(unsafe_code, reason = "another process's clock has no safe wrapper")]
 pub fn cpu_s(pid: u32) -> f64 {
-    process_counts(pid).unwrap_or_default().0 as f64 / rustix::param::clock_ticks_per_second() as f64
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: each call only fills the value that it is given. For a process that is gone, the time stays zero.
+    unsafe {
+        if libc::clock_getcpuclockid(pid as i32, &raw mut clock) == 0 {
+            libc::clock_gettime(clock, &raw mut time);
+        }
+    }
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 /// Waits, for a minute at most, until these processes have touched their warm memory. That can take a core for seconds.
