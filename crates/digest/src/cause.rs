@@ -83,13 +83,17 @@ impl<'a> Inquiry<'a> {
             Some(site) if self.has_had_answer(origin) => (Basis::Failure, site),
             Some(site) => (Basis::Missing, site),
             None if origin.is_running() => (Basis::Missing, origin.site()),
-            None => abandoned().map_or_else(|| (Basis::Failure, origin.site()), |it| (Basis::Missing, it.callee)),
+            None => match abandoned().map(|it| it.callee).or_else(|| self.outlasting_upstream(origin)) {
+                Some(site) => (Basis::Missing, site),
+                None => (Basis::Failure, origin.site()),
+            },
         };
         Some(RootCause { basis, site, error })
     }
 
     /// Whether the failure may have begun below this cause: in a callee that a reduction has dropped, in one that the span
-    /// gave up on, or in one whose failure it seemed to have caught. Spans do not say what was caught.
+    /// gave up on, in one whose failure it seemed to have caught, or in an upstream that only its code tells of. Spans do not say
+    /// what was caught.
     pub fn may_stop_short(&self, cause: &RootCause) -> bool {
         let nodes = self.nodes();
         let span = (cause.basis == Basis::Failure).then(|| nodes.iter().find(|node| node.id == cause.site.span));
@@ -99,6 +103,7 @@ impl<'a> Inquiry<'a> {
             std::iter::successors(Some(child), |parent| failed_child(nodes, parent)).take(nodes.len()).any(is_call)
         };
         is_call(span) && self.digest.may_lack_callee()
+            || span.blames_upstream()
             || self.failed_calls(span).next().is_some()
             || failed_children(nodes, span).any(began_in_call)
             || self.abandoned_callee(span).is_some()
@@ -179,7 +184,7 @@ impl<'a> Inquiry<'a> {
                 && span.is_part_of(visit)
                 && span.end_unix_ns() >= middle_unix_ns
         });
-        let blames_upstream = GATEWAY_ERRORS.contains(&visit.failure.as_ref()?.label.as_str());
+        let blames_upstream = visit.blames_upstream();
         let is_last = |call: &Node| {
             !nodes.iter().any(|it| it.is(role::CALLS) && it.is_part_of(visit) && it.start_unix_ns >= call.end_unix_ns())
         };
@@ -191,6 +196,14 @@ impl<'a> Inquiry<'a> {
             let other = decisive(local.filter(|span| !span.is(role::CALLS)));
             query.filter(|query| other.is_none_or(|other| passes_up(nodes, query, other))).or(other)
         })
+    }
+
+    /// The visit that a gateway gave up on, if the gateway has no span for its call, as nginx has none.
+    fn outlasting_upstream(&self, gateway: &Node) -> Option<Site> {
+        let children = self.nodes()[node::children(self.nodes(), gateway.id)].iter();
+        let upstreams = children.filter(|it| it.is(role::TOP) && it.is_awaited() && !it.shares_process_with(gateway));
+        let mut outlasting = upstreams.filter(|it| it.is_running() || it.duration_ns > gateway.duration_ns);
+        outlasting.next().filter(|_| gateway.blames_upstream()).map(|it| Site { span: gateway.id, ..it.site() })
     }
 
     /// A callee that answered with an error was running, though its spans are lost. If a visit with no known parent
@@ -300,6 +313,11 @@ impl<'a> Inquiry<'a> {
 impl Node {
     pub fn has_fired(&self, trigger: &TriggerNote) -> bool {
         self.service == trigger.cause.service && self.name == trigger.cause.operation
+    }
+
+    /// Whether it is a visit whose code says that a server beyond it has failed.
+    fn blames_upstream(&self) -> bool {
+        self.is(role::TOP) && self.failure.as_ref().is_some_and(|it| GATEWAY_ERRORS.contains(&it.label.as_str()))
     }
 
     /// Whether it undoes a transaction, which is part of passing a failure on.

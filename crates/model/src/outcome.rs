@@ -131,6 +131,9 @@ impl Outcome {
         }
         outcome.is_request |= !has_parent;
         outcome.http = outcome.http.or_else(|| Some(spring_code(outcome.spring_class?, span)));
+        if let (Some(account), Some(code), None) = (outcome.proxy, outcome.http, outcome.grpc) {
+            outcome.proxy = Some(account.during_response(code));
+        }
         outcome.ended_by = outcome.ended_by.or(outcome.proxy.and_then(|account| {
             account.ended_by.or((outcome.has_no_response && outcome.grpc.is_none()).then_some(EndedBy::Unknown))
         }));

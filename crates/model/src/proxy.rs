@@ -13,6 +13,8 @@ pub struct Account {
     pub ended_by: Option<EndedBy>,
     /// The upstream gave no whole answer, so any error code is the proxy's own.
     pub lacks_answer: bool,
+    /// Only `DC` blames the client. Envoy writes that whichever side closes the client's connection.
+    is_side_assumed: bool,
 }
 
 impl Account {
@@ -31,7 +33,14 @@ impl Account {
             () if has(&["SI", "DT", "UMSDR"]) => Some(EndedBy::Unknown),
             () => None,
         };
-        is_list.then_some(Self { ended_by, lacks_answer })
+        let is_side_assumed = ended_by == Some(EndedBy::Client) && !has(&["DR", "DPE"]);
+        is_list.then_some(Self { ended_by, lacks_answer, is_side_assumed })
+    }
+
+    /// The account of a request that was answered with this HTTP code, and has no RPC status to show that its body was whole.
+    pub fn during_response(self, code: u16) -> Self {
+        let has_body = !matches!(code, ..200 | 204 | 304 | CLIENT_LEFT);
+        Self { ended_by: if self.is_side_assumed && has_body { Some(EndedBy::Unknown) } else { self.ended_by }, ..self }
     }
 }
 

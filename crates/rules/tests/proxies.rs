@@ -34,7 +34,11 @@ fn envoys_code_and_flags_decide_whatever_its_error_marks_say() {
     for (code, flags, expected) in [
         ("0", "DC", "cancelled"),
         ("0", "DR", "cancelled"),
-        ("200", "DC", ""),
+        ("200", "DC", "aborted"),
+        ("200", "DR", ""),
+        ("200", "DC,DR", ""),
+        ("101", "DC", ""),
+        ("204", "DC", ""),
         ("0", "-", "aborted"),
         ("200", "SI", "aborted"),
         ("408", "UMSDR", "aborted"),
@@ -107,8 +111,11 @@ fn a_span_that_is_sent_again_fires_once() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: DC is taken for the client's doing")]
-fn known_issue_a_response_that_envoy_cuts_by_closing_its_clients_connection_fires() {
+fn a_response_that_envoy_cuts_by_closing_its_clients_connection_fires() {
     let cut = tagged(SERVER, &[("http.status_code", "200"), ("response_flags", "DC")]);
-    assert_eq!(fired(&cut), "aborted", "KNOWN ISSUE: DC is taken for the client's doing");
+    assert_eq!(fired(&cut), "aborted");
+    let call = |status: &[_]| {
+        fired(&tagged(SERVER, &[&[("http.status_code", "200"), ("response_flags", "DC")], status].concat()))
+    };
+    assert_eq!([call(&[("grpc.path", "/Rates/Watch")]), call(&[("grpc.status_code", "0")])], ["aborted", ""]);
 }

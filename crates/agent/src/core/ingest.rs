@@ -249,6 +249,10 @@ impl Agent {
                     }
                     let mut flags = header.flags;
                     if let Body::Span(span) = body
+                        && self.came_before_restart(&header, span)
+                    {
+                        flags = 0;
+                    } else if let Body::Span(span) = body
                         && Relays::wants(&header, span)
                     {
                         let held = self.sources.get(source).expect("the source was just translated");

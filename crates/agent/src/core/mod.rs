@@ -8,6 +8,7 @@ mod backoff;
 mod behind;
 mod checkpoints;
 mod clock;
+mod earlier_copies;
 mod fetching;
 mod former_statuses;
 mod handover;
@@ -205,6 +206,7 @@ pub struct Agent {
     searches: pool_search::PoolSearches,
     /// Requests since then may have been waiting for a threshold in a judge that has forgotten them.
     lost_waiting_ms: Option<u64>,
+    earlier_copies: earlier_copies::EarlierCopies,
     /// The one that moved last is last. Losing one costs only a repeat of that coordinator's traces, if it dies.
     cursors: Vec<backtrail_wire::link::Cursor>,
     /// When a cursor last said that its coordinator watches traces in this host's place.
@@ -243,6 +245,7 @@ impl Agent {
             found = agent.recover();
             if found.is_ok() {
                 agent.note_start_of_counting();
+                agent.earlier_copies.until_ms = agent.pool.log.newest_ms();
                 return agent;
             }
             memory = agent.pool.memory;
@@ -277,6 +280,7 @@ impl Agent {
             relays: Default::default(),
             searches: Default::default(),
             lost_waiting_ms: None,
+            earlier_copies: Default::default(),
             refused_triggers: Default::default(),
             checkpoints: Default::default(),
             stopping: None,

@@ -14,7 +14,7 @@ use backtrail_model::proto::SpanHead;
 use backtrail_model::rates::{INTERVAL_MS, KEPT_REPORTS, MOST_OPERATIONS, RateReport, RateRow, ReportId};
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, flag};
 use backtrail_model::trail::is_marked;
-use backtrail_model::{OperationKey, Text};
+use backtrail_model::{OperationKey, Text, TraceId};
 use backtrail_rules::{Role, is_nested, is_status_key, only_receives, record_has_failed};
 use backtrail_span::{Template, inline, timing};
 use backtrail_wire::inquiry::HostAnswer;
@@ -133,6 +133,14 @@ impl Rates {
         self.open.is_whole = false;
     }
 
+    /// Notes a request's span that was counted before the agent restarted.
+    pub fn recall_copy(&mut self, trace: TraceId, head: &SpanHead<'_>, has_failed: bool) {
+        let hash = Copies::hash(trace, head);
+        if self.copies.get(hash).is_none() {
+            self.copies.note(hash, Counted::before_restart(head.duration_ns().filter(|&ns| ns <= LONGEST_NS), has_failed));
+        }
+    }
+
     /// `None` if even the service's row for other operations finds no room.
     fn row(&mut self, service: Text, operation: OperationKey, is_entry: bool) -> Option<usize> {
         let rows = &mut self.open.rows;
@@ -171,8 +179,7 @@ impl Rates {
     ) {
         let Some(row) = row else { return };
         let duration_ns = head.duration_ns().filter(|&ns| ns <= LONGEST_NS);
-        let copy = (header.flags & flag::REPEATABLE != 0)
-            .then(|| header.trace.spread(head.id ^ head.start_unix_ns.rotate_left(32)));
+        let copy = (header.flags & flag::REPEATABLE != 0).then(|| Copies::hash(header.trace, head));
         if let Some(counted) = copy.and_then(|hash| self.copies.get(hash)) {
             return counted.update(&mut self.open, row, duration_ns, has_failed);
         }

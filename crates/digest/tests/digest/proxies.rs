@@ -150,13 +150,26 @@ fn a_span_that_was_exported_while_open_has_its_last_copys_duration_and_outcome()
     }
 }
 
+fn nginx(code: &str, upstream: Option<Tree>) -> Case {
+    let span = server("nginx", "/quote", 0, 50).with("http.method", "GET").with("http.status_code", code).failed("");
+    kept(Class::Error, "nginx", "/quote", span.over(upstream))
+}
+
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: its span names no upstream")]
-fn known_issue_nginx_is_not_surely_the_cause_of_its_502() {
-    let span = server("nginx", "/quote", 0, 3).with("http.method", "GET").with("http.status_code", "502").failed("");
-    let case = kept(Class::Error, "nginx", "/quote", span);
-    let Headline { cause, is_cause_approximate, .. } = behind_one_agent(&case, |_| Vec::new());
-    assert!(is_cause_approximate || cause.unwrap().basis == Basis::Missing, "KNOWN ISSUE: its span names no upstream");
+fn nginx_is_not_surely_the_cause_of_its_502() {
+    for (code, is_approximate) in [("502", true), ("504", true), ("500", false), ("503", false)] {
+        for subrequest in [None, Some(server("login", "check", 1, 5))] {
+            let headline = behind_one_agent(&nginx(code, subrequest), |_| Vec::new());
+            assert_eq!((&*headline.cause.unwrap().site.service, headline.is_cause_approximate), ("nginx", is_approximate));
+        }
+    }
+}
+
+#[test]
+fn nginxs_504_blames_the_upstream_that_outlasted_it() {
+    nginx("504", Some(server("rates", "lookup", 1, 900))).blames(Basis::Missing, "rates lookup: HTTP 504");
+    nginx("502", Some(server("rates", "lookup", 1, 49).failed("KeyError")))
+        .blames(Basis::Failure, "rates lookup: KeyError");
 }
 
 #[test]

@@ -2,6 +2,8 @@
 //!
 //! An exporter repeats a batch whose answer it missed. Some also export a span while it is open, and again when it ends.
 
+use backtrail_model::TraceId;
+use backtrail_model::proto::SpanHead;
 use backtrail_model::rates::RateReport;
 
 use crate::core::Map;
@@ -24,6 +26,11 @@ impl Counted {
         Self { duration_ns, report: open.id.sequence as u16, row: row.and_then(|row| row.try_into().ok()), has_failed }
     }
 
+    /// Its row is one that no report has.
+    pub fn before_restart(duration_ns: Option<u64>, has_failed: bool) -> Self {
+        Self { duration_ns, report: 0, row: Some(u16::MAX), has_failed }
+    }
+
     /// Takes a further copy, whose operation has this `row`. A longer one has the true duration and outcome.
     #[cold]
     pub fn update(&mut self, open: &mut RateReport, row: usize, duration_ns: Option<u64>, has_failed: bool) {
@@ -44,6 +51,11 @@ impl Counted {
 pub struct Copies([Map<u64, Counted>; 2]);
 
 impl Copies {
+    #[inline]
+    pub fn hash(trace: TraceId, head: &SpanHead<'_>) -> u64 {
+        trace.spread(head.id ^ head.start_unix_ns.rotate_left(32))
+    }
+
     pub fn get(&mut self, hash: u64) -> Option<&mut Counted> {
         self.0.iter_mut().find_map(|generation| generation.get_mut(&hash))
     }

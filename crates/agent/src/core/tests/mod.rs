@@ -3,6 +3,7 @@
 mod backoff;
 mod behind;
 mod clocks;
+mod earlier_copies;
 mod full_rings;
 mod handover;
 mod history;

@@ -40,7 +40,11 @@ fn begun(trace: u64, flags: u8, trail: &[u8], operation: &[u8]) -> Vec<u8> {
 
 /// The report of an interval in which only this has happened.
 pub fn report_of(happen: impl FnOnce(&mut Rig)) -> RateReport {
-    let mut rig = Rig::new(4 << 20);
+    report_after(Rig::new(4 << 20), happen)
+}
+
+/// The same for an agent that has just started.
+pub fn report_after(mut rig: Rig, happen: impl FnOnce(&mut Rig)) -> RateReport {
     rig.reports(None);
     rig.wait(12_000);
     happen(&mut rig);

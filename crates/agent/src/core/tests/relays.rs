@@ -7,11 +7,11 @@ use super::rates::{counted, report_of};
 use super::redaction::wrap;
 use super::*;
 
-const EXPORTED: u8 = flag::TOP | flag::ENTRY | flag::AUTOMATIC | flag::REPEATABLE;
+pub const EXPORTED: u8 = flag::TOP | flag::ENTRY | flag::AUTOMATIC | flag::REPEATABLE;
 const PARENT: u64 = 7;
 
 /// Its IDs and kind come before its times, as in any span from the OTLP ports.
-fn quote(id: u64, kind: u8, parent: u64, attributes: &[(&str, &str)]) -> Vec<u8> {
+pub fn quote(id: u64, kind: u8, parent: u64, attributes: &[(&str, &str)]) -> Vec<u8> {
     let common = request("quote", 40, attributes);
     let after_kind = common.windows(2).position(|field| field == [0x30, 2]).unwrap() + 2;
     let head = [wrap(&[2], &id.to_be_bytes()), wrap(&[4], &parent.to_be_bytes()), wrap(&[5], b"quote")].concat();
@@ -27,7 +27,7 @@ fn inbound(trace: u64) -> Vec<u8> {
     record(trace, LOOSE_VISIT, EXPORTED, Body::Span(&quote(PARENT, 2, 0, &[("http.status_code", "200")])))
 }
 
-fn export(rig: &mut Rig, records: &[Vec<u8>]) {
+pub fn export(rig: &mut Rig, records: &[Vec<u8>]) {
     rig.ingest(Batch { records: &records.concat(), ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) });
 }
 
@@ -118,19 +118,6 @@ fn known_issue_a_gateways_failure_fires_though_a_collector_brings_its_callers_sp
     rig.wait(30_000);
     assert!(rig.is_pinned(2));
     assert!(rig.is_pinned(1), "KNOWN ISSUE: any parent in the pool makes it a call");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: only memory has the spans that have fired")]
-fn known_issue_a_span_that_is_sent_again_to_a_restarted_agent_fires_once() {
-    let failed = [record(1, LOOSE_VISIT, EXPORTED, Body::Span(&quote(2, 2, 0, &[("http.status_code", "500")])))];
-    let mut rig = Rig::new(4 << 20);
-    export(&mut rig, &failed);
-    export(&mut rig, &failed);
-    assert_eq!(rig.counts(Class::Error).fired, 1);
-    let mut rig = rig.restart();
-    export(&mut rig, &failed);
-    assert_eq!(rig.counts(Class::Error).fired, 1, "KNOWN ISSUE: only memory has the spans that have fired");
 }
 
 #[test]
