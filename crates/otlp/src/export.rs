@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
+use backtrail_model::origin::THIS_MACHINE;
 use backtrail_model::proto::{Fields, Value};
 use backtrail_model::record::VERDICT_KEY;
 use backtrail_model::schema::{Message, OLD_SCOPE_SPANS, RESOURCE, SCOPE};
@@ -10,6 +11,7 @@ use backtrail_model::{Source, Text, service};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::canonical::{self, finished, text_attribute};
+use crate::exporter::Exporter;
 use crate::failure::Failure;
 use crate::resends::Resends;
 use crate::span::{self, Appended, Rejection};
@@ -140,7 +142,7 @@ impl Outlet {
     }
 
     /// Returns once the agent has taken every span. After a failure, it may have taken some.
-    pub async fn export(&self, request: &[u8], sender: Option<u64>, tally: &mut Tally) -> Result<(), Failure> {
+    pub async fn export(&self, request: &[u8], exporter: Exporter, sender: Option<u64>, tally: &mut Tally) -> Result<(), Failure> {
         let mut fields = Fields::new(request);
         if fields.any(|field| matches!(field, (1, value) if !matches!(value, Value::Bytes(_)))) {
             return Err(Failure::Malformed);
@@ -164,7 +166,11 @@ impl Outlet {
                     continue;
                 }
                 let is_too_large = resource.len + scope.len > MAX_SOURCE_LEN;
-                let source = Arc::new(if is_too_large { service_alone(&resource) } else { source(&resource, &scope) });
+                let mut source = if is_too_large { service_alone(&resource) } else { source(&resource, &scope) };
+                if source.bare_host_name().is_some_and(|name| exporter.is_local(name)) {
+                    source.host = THIS_MACHINE.into();
+                }
+                let source = Arc::new(source);
                 buffer.reserve(scope.children.rest().len().min(BATCH_INPUT) * 5 / 4);
                 while spans.peek().is_some() {
                     // Nothing may wait between noting a span as seen and sending it: the client could hang up there.

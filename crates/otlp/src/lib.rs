@@ -10,6 +10,7 @@ mod compression;
 mod connections;
 mod early;
 mod export;
+mod exporter;
 mod failure;
 mod json;
 mod quota;

@@ -12,7 +12,7 @@ use backtrail_model::Crumb;
 use backtrail_model::trail::TrailKey;
 use backtrail_node::{TokenFile, throttled};
 use hyper::body::Incoming;
-use hyper::header::{CONTENT_ENCODING, ORIGIN};
+use hyper::header::{CONTENT_ENCODING, ORIGIN, USER_AGENT};
 use hyper::http::request::Parts;
 use hyper::{Method, Request};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -26,6 +26,7 @@ use crate::body::{self, Budget, GRPC_PREFIX_LEN, Held};
 use crate::compression::Compression;
 use crate::connections::{Connections, Slot};
 use crate::export::{Outlet, Tally};
+use crate::exporter::Exporter;
 use crate::failure::Failure;
 use crate::reply::{Encoding, Response};
 use crate::{Counters, json};
@@ -197,7 +198,8 @@ impl Server {
     ) -> Result<(), Failure> {
         let (held, start) = self.read(head, body, encoding).await?;
         let sender = head.headers.get(SENDER_HEADER).and_then(|id| u64::from_str_radix(id.to_str().ok()?, 16).ok());
-        self.outlet.export(&held.bytes[start..], sender, tally).await
+        let exporter = Exporter::of(head.headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default());
+        self.outlet.export(&held.bytes[start..], exporter, sender, tally).await
     }
 
     /// Such requests are read one at a time, so that strangers leave most of the budget to others.

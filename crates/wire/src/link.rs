@@ -74,6 +74,9 @@ pub enum ToCoordinator {
     Source {
         number: u32,
         source: Box<Source>,
+        /// Its spans ran on the agent's machine, whatever its resource names. Only the agent's digests use this, so it is not sent.
+        #[serde(skip)]
+        is_local: bool,
     },
     Piece(Piece),
     RollAnswer(RollAnswer),

@@ -31,7 +31,7 @@ const RETRY_MS: u64 = 1_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Held {
-    /// As its feed gave it, without the host.
+    /// As its feed gave it, without the host's name.
     pub source: Arc<Source>,
     /// The live process that records under it.
     pub process: Option<u64>,

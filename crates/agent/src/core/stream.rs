@@ -1,5 +1,6 @@
 //! Answering a coordinator: subscriptions, and pieces within their allowance.
 
+use backtrail_model::origin::THIS_MACHINE;
 use backtrail_model::record::{Body, Record, records};
 use backtrail_model::{Source, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
@@ -210,7 +211,8 @@ impl Agent {
                         link.sources_sent.resize(link.sources_sent.len().max(number as usize + 1), 0);
                         link.sources_sent[number as usize] = held.generation;
                         let source = sources::with_host(Source::clone(&held.source), &self.settings.name);
-                        link.out.push(ToCoordinator::Source { number, source: Box::new(redactor.source(&source)) });
+                        let (source, is_local) = (Box::new(redactor.source(&source)), held.source.host == THIS_MACHINE);
+                        link.out.push(ToCoordinator::Source { number, source, is_local });
                     }
                 }
                 // The last part may still grow, so the stream stays in it.

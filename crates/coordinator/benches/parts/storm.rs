@@ -94,7 +94,7 @@ impl Storm {
             let source = Source { host: info.name.clone(), service: info.services[0].clone(), ..Source::default() };
             let hello =
                 Hello { info, key_check: ClusterKey::default().check(), horizon_ms: 60_000, ..Hello::default() };
-            let source = ToCoordinator::Source { number: 0, source: Box::new(source) };
+            let source = ToCoordinator::Source { number: 0, source: Box::new(source), is_local: false };
             storm.send(host, vec![ToCoordinator::Hello(Box::new(hello)), source]);
         }
         storm

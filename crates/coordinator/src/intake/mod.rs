@@ -124,7 +124,7 @@ impl LinkIntake {
             Received::Message(ToCoordinator::Withdrawn { trace }) => {
                 (part_of_trace(trace, parts), Item::Withdrawn(trace))
             }
-            Received::Message(ToCoordinator::Source { number, source }) => {
+            Received::Message(ToCoordinator::Source { number, source, .. }) => {
                 self.origins.insert(number, Arc::new(LinkOrigin::new(source.into(), Arc::clone(&self.templates))));
                 return (self.origins.len() <= MAX_SOURCES).then_some(()).ok_or(IntakeError::TooManySources);
             }
@@ -202,7 +202,7 @@ fn spans_keep_the_source_that_their_number_had_when_they_were_sent() {
     let mut messages = vec![ToCoordinator::Hello(Box::default())];
     for service in ["first", "second"] {
         let source = Box::new(Source { service: service.into(), ..Source::default() });
-        messages.push(ToCoordinator::Source { number: 7, source });
+        messages.push(ToCoordinator::Source { number: 7, source, is_local: false });
         let (mut records, header) = (Vec::new(), record::Header { trace: 1.into(), visit: 1, source: 7, flags: 0 });
         record::Record { header, body: Body::Span(service.as_bytes()) }.append_to(&mut records);
         messages.push(ToCoordinator::Piece(backtrail_wire::link::Piece { records, ..Default::default() }));
@@ -221,7 +221,7 @@ fn spans_that_wait_while_their_link_forgets_its_templates_are_packed_as_they_wer
     use backtrail_model::record::{Body, Header, Record};
     use backtrail_model::{Chunk, Class};
     use backtrail_pack::{Content, Directory, Effort, Packer};
-    let source = ToCoordinator::Source { number: 0, source: Box::default() };
+    let source = ToCoordinator::Source { number: 0, source: Box::default(), is_local: false };
     let (mut messages, mut recorded) = (vec![ToCoordinator::Hello(Box::default()), source], Vec::new());
     let mut template_bytes = 0;
     while template_bytes < 3 * MOST_TEMPLATE_BYTES {

@@ -129,10 +129,13 @@ impl Sender {
         codec.batch(out, |batch| {
             batch.compress = !messages.iter().any(|message| matches!(message, ToCoordinator::Piece(_)));
             for message in messages.drain(..) {
-                if let ToCoordinator::Source { number, source } = &message {
-                    shared
-                        .sources
-                        .insert(*number, SentSource { source: source.clone(), identifier: Identifier::new(source) });
+                if let ToCoordinator::Source { number, source, is_local } = &message {
+                    let mut sent = SentSource { source: source.clone(), identifier: Identifier::new(source) };
+                    if *is_local {
+                        // A digest reads the resource only for another machine's name.
+                        sent.source.resource.clear();
+                    }
+                    shared.sources.insert(*number, sent);
                 }
                 match message {
                     ToCoordinator::Piece(piece) => self.send_piece(piece, shared, batch),

@@ -38,7 +38,7 @@ fn a_source_is_defined_once_with_the_host_before_its_first_piece_and_its_service
     rig.ask(0, 2, Class::Error);
     use ToCoordinator::{Hello, Piece, Source};
     let sent = rig.take(|link, message| (link == 0).then(|| message.clone()));
-    let [Hello(hello), Source { number: 0, source }, Piece(_), Piece(_)] = &sent[..] else { panic!("{sent:?}") };
+    let [Hello(hello), Source { number: 0, source, .. }, Piece(_), Piece(_)] = &sent[..] else { panic!("{sent:?}") };
     assert_eq!((hello.info.services.as_slice(), source.host.as_str()), (["rates".into()].as_slice(), "host"));
     assert_eq!(source.resource, b"\n\x13\n\x09host.name\x12\x06\n\x04host");
     assert_eq!(&sources::with_host((**source).clone(), &"host".into()), &**source);

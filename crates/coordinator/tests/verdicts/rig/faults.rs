@@ -35,7 +35,7 @@ impl Rig {
             newcomers,
         };
         self.send(host, ToCoordinator::Hello(Box::new(hello)));
-        self.send(host, ToCoordinator::Source { number: 0, source });
+        self.send(host, ToCoordinator::Source { number: 0, source, is_local: false });
     }
 
     pub fn kill(&mut self, host: usize) {
