@@ -57,6 +57,10 @@ pub fn is_sidecars(span: &[u8]) -> bool {
     has_text(span, "node_id", |name| name.starts_with(b"sidecar~"))
 }
 
+pub fn is_gateways(span: &[u8]) -> bool {
+    has_text(span, "node_id", |name| name.starts_with(b"router~"))
+}
+
 /// The service behind one of Envoy's clusters. Istio names those as in `outbound|80|v2|rates.prod.svc.cluster.local`.
 /// A cluster that leads to the proxy's own application, or to any address, has none.
 pub fn service_of_cluster(cluster: &str) -> Option<&str> {

@@ -7,7 +7,7 @@ use crate::Cause;
 use crate::ending::ABORTED_RULE;
 
 /// The built-in rules, and whether each is undecided. Tags are their places from 1, so a new one goes last.
-const BUILT_IN: [(&str, bool); 11] = [
+const BUILT_IN: [(&str, bool); 12] = [
     ("failed", false),
     ("slow", false),
     ("cancelled", false),
@@ -19,6 +19,7 @@ const BUILT_IN: [(&str, bool); 11] = [
     (ABORTED_RULE, true),
     ("entry_lost", true),
     ("outcome_lost", true),
+    ("failed", true),
 ];
 /// Lower tags are kept for built-in rules.
 const FIRST_HASH: u16 = 64;

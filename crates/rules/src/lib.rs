@@ -43,6 +43,6 @@ pub use operations::name;
 pub use outcome::{has_failed, is_status_key};
 pub use push::is_cancelled;
 pub use redact::Redactor;
-pub use request::{Role, decides_outcome, is_nested, only_receives, record_has_failed};
+pub use request::{Role, decides_outcome, is_nested, is_parent_remote, only_receives, record_has_failed};
 pub use routine::{begins_response, request_name};
 pub use timings::Timings;

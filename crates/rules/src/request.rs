@@ -24,7 +24,7 @@ pub fn record_has_failed(flags: u8, span: &[u8]) -> bool {
 }
 
 /// `None` if the span does not say.
-fn is_parent_remote(span: &[u8]) -> Option<bool> {
+pub fn is_parent_remote(span: &[u8]) -> Option<bool> {
     Fields::new(span).find_map(|field| match field {
         (field::SPAN_FLAGS, Value::Fixed32(flags)) if flags & REMOTE_PARENT != 0 => {
             Some(flags & REMOTE_PARENT == REMOTE_PARENT)

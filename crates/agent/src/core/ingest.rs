@@ -10,7 +10,6 @@ use backtrail_ring::Fired;
 use backtrail_span::inline;
 
 use super::recent_calls::Call;
-use super::relays::Relays;
 use super::templates::{FeedTemplates, templated};
 use super::{Agent, Batch, Feed, Now, related};
 use crate::pool::log::{Numbers, Surroundings};
@@ -253,11 +252,11 @@ impl Agent {
                     {
                         flags = 0;
                     } else if let Body::Span(span) = body
-                        && Relays::wants(&header, span)
+                        && let Some(held) = self.sources.get(source)
+                        && self.relays.wants(&header, span, &held.source)
                     {
-                        let held = self.sources.get(source).expect("the source was just translated");
                         self.relays.hold(Header { source, ..header }, span, held, now_ms);
-                        flags = 0;
+                        flags = if flags & flag::TOP == 0 { flags } else { 0 };
                     } else if flags & flag::TOP != 0 {
                         flags |= self.count_request(&header, body, source, templates.templates);
                     }

@@ -1,21 +1,27 @@
-//! A proxy's client spans whose parent may be in another process.
+//! Client spans that may be a proxy's, and whose parent may be in another process.
 //!
 //! A gateway reports each request as one such span, and a sidecar each call of its application. The two look alike, but only
-//! the sidecar's has its parent on this host. That parent ends later, so the span waits for it before it is counted and judged.
+//! the sidecar's lies under a request on this host. That request ends later, so the span waits for it before it is counted and
+//! judged. A failure that is then still in doubt fires as undecided.
+
+mod ancestry;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use ancestry::{Above, Ancestry};
+use backtrail_model::ending::Ending;
 use backtrail_model::outcome::KIND_CLIENT;
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, flag};
-use backtrail_model::{Source, Text, TraceId, proxy};
-use backtrail_rules::decides_outcome;
+use backtrail_model::{Class, RuleTag, Source, Text, proxy};
+use backtrail_rules::{decides_outcome, is_parent_remote};
 
 use super::Agent;
 use super::sources::Held;
 
-/// The wait of a proxy whose last span had its parent here, since a request may run on long after a call.
+const REQUEST: u8 = flag::TOP | flag::ENTRY;
+/// The wait of a span that is likely to be a call, since a request may run on long after a call.
 const PATIENT_MS: u64 = 20_000;
 /// Spans fall due together, so that a trace is read once for many of them.
 const STEP_MS: u64 = 250;
@@ -30,11 +36,33 @@ struct Relay {
     source: Arc<Source>,
     generation: u32,
     came_ms: u64,
+    /// It came when its service's last span had been a call.
+    follows_a_call: bool,
+}
+
+/// What a span has turned out to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    Call,
+    /// It is not counted, and fires as undecided if it ended badly.
+    LikelyCall,
+    /// It is counted, and its failure fires as undecided.
+    LikelyRequest,
+    Request,
 }
 
 impl Relay {
     fn charge(&self) -> usize {
         size_of::<Self>() + self.span.len()
+    }
+
+    /// Otherwise nothing shows it to be a proxy's, and it has been judged as an inner span already.
+    fn is_marked(&self) -> bool {
+        decides_outcome(self.header.flags)
+    }
+
+    fn has_ended_badly(&self) -> bool {
+        Ending::of(self.header.flags, &self.span) != Ending::Answered
     }
 }
 
@@ -43,26 +71,33 @@ pub struct Relays {
     /// Those that wait for an export, and then the patient ones. Each has the oldest first.
     queues: [VecDeque<Relay>; 2],
     bytes: usize,
-    /// The services whose last span had its parent here.
+    /// The services whose last span was a call.
     sidecars: BTreeSet<Text>,
+    /// The services that have exported the parent of one of their own unmarked client spans, and so are applications.
+    applications: BTreeSet<Text>,
     /// Those that waited before this agent started have been read from the pool.
     pub are_recalled: bool,
 }
 
 impl Relays {
+    /// Takes a proxy's client span, and any other that does not say where its parent is, until its service is known.
     #[inline]
-    pub fn wants(header: &Header, span: &[u8]) -> bool {
+    pub fn wants(&self, header: &Header, span: &[u8], source: &Source) -> bool {
         let is_call = |head: SpanHead<'_>| u64::from(head.kind) == KIND_CLIENT && head.parent != 0;
         header.visit == LOOSE_VISIT
-            && decides_outcome(header.flags)
             && is_call(SpanHead::scan_timing(span))
-            && proxy::is_proxys(span)
+            && match decides_outcome(header.flags) {
+                true => proxy::is_proxys(span),
+                false => {
+                    !self.applications.contains(&source.service) && is_parent_remote(span).is_none() && !proxy::is_proxys(span)
+                }
+            }
     }
 
     /// The header has the pool's number for the source.
     pub fn hold(&mut self, header: Header, span: &[u8], held: &Held, came_ms: u64) {
         let (parent, source, generation) = (SpanHead::scan_timing(span).parent, held.source.clone(), held.generation);
-        let relay = Relay { header, span: span.into(), parent, source, generation, came_ms };
+        let relay = Relay { header, span: span.into(), parent, source, generation, came_ms, follows_a_call: false };
         self.bytes += relay.charge();
         self.queues[0].push_back(relay);
     }
@@ -106,54 +141,97 @@ impl Agent {
         }
         due.reverse();
         due.sort_by_key(|relay| relay.header.trace);
-        let (mut orphans, mut last) = (Vec::new(), (TraceId::default(), BTreeSet::new()));
-        if self.relays.sidecars.len() >= MOST_SERVICES {
-            self.relays.sidecars.clear();
+        for known in [&mut self.relays.sidecars, &mut self.relays.applications] {
+            if known.len() >= MOST_SERVICES {
+                known.clear();
+            }
         }
+        // The calls go first, since they say what the other spans of their services are likely to be.
+        let (mut others, mut ancestry) = (Vec::new(), Ancestry::default());
         for relay in due {
-            if last.0 != relay.header.trace {
-                last = (relay.header.trace, self.span_ids(relay.header.trace));
+            if ancestry.trace != relay.header.trace {
+                ancestry = self.ancestry(relay.header.trace);
             }
-            if last.1.contains(&relay.parent) {
-                self.relays.sidecars.insert(relay.source.service.clone());
-                self.judge_relay(&relay, relay.header.flags & !(flag::TOP | flag::ENTRY));
-            } else {
-                orphans.push(relay);
+            let caller = ancestry.source_of(relay.parent).and_then(|number| self.sources.get(number));
+            let (above, caller) = (ancestry.above(relay.parent), caller.map(|held| &*held.source));
+            if !relay.is_marked() && caller.is_some_and(|caller| caller.service == relay.source.service) {
+                self.relays.applications.insert(relay.source.service.clone());
+                continue;
+            }
+            match Standing::by_ancestors(&relay, above, caller) {
+                Some(Standing::Call) => {
+                    self.relays.sidecars.insert(relay.source.service.clone());
+                    self.settle_relay(&relay, Standing::Call);
+                }
+                standing => others.push((relay, above, standing)),
             }
         }
-        orphans.sort_by_key(|relay| relay.came_ms);
-        for relay in orphans {
-            if !is_full && now_ms < relay.came_ms + waits_ms[1] && self.relays.sidecars.contains(&relay.source.service)
-            {
+        others.sort_by_key(|(relay, ..)| relay.came_ms);
+        for (mut relay, above, standing) in others {
+            let service = &relay.source.service;
+            if !relay.is_marked() && self.relays.applications.contains(service) {
+                continue;
+            }
+            relay.follows_a_call |= self.relays.sidecars.contains(service);
+            let standing = standing.unwrap_or_else(|| Standing::of_orphan(&relay));
+            let may_change = standing != Standing::Request && above != Above::Root;
+            if may_change && !is_full && now_ms < relay.came_ms + waits_ms[1] {
                 self.relays.bytes += relay.charge();
                 self.relays.queues[1].push_back(relay);
                 continue;
             }
-            self.relays.sidecars.remove(&relay.source.service);
-            if self.sources.get(relay.header.source).is_some_and(|held| held.generation == relay.generation) {
-                self.count_request(&relay.header, Body::Span(&relay.span), relay.header.source, &[]);
-            } else {
-                self.rates.doubt();
+            if standing != Standing::LikelyCall {
+                self.relays.sidecars.remove(service);
             }
-            self.judge_relay(&relay, relay.header.flags);
+            self.settle_relay(&relay, standing);
         }
     }
 
-    fn judge_relay(&mut self, relay: &Relay, flags: u8) {
-        self.judge_at_once(&Header { flags, ..relay.header }, &relay.span, &relay.source);
+    fn settle_relay(&mut self, relay: &Relay, standing: Standing) {
+        let Relay { header, span, source, .. } = relay;
+        if standing == Standing::Call || standing == Standing::LikelyCall && !relay.has_ended_badly() {
+            if relay.is_marked() {
+                self.judge_at_once(&Header { flags: header.flags & !REQUEST, ..*header }, span, source);
+            }
+            return;
+        }
+        let header = Header { flags: header.flags | REQUEST, ..*header };
+        match self.sources.get(header.source) {
+            _ if standing == Standing::LikelyCall => {}
+            Some(held) if held.generation == relay.generation => {
+                self.count_request(&header, Body::Span(span), header.source, &[]);
+            }
+            _ => self.rates.doubt(),
+        }
+        if let Some((class, mut cause)) = self.judge.span(&header, span, source, self.now.ms) {
+            cause.is_undecided |=
+                standing != Standing::Request && class == Class::Error && RuleTag::of(&cause).is_built_in();
+            self.fire(header.trace, class, self.now.unix_us, cause, &self.judge.redactor().message_for_label(span));
+        }
+    }
+}
+
+impl Standing {
+    /// `None` if the parent is not here. `caller` is the parent's source.
+    fn by_ancestors(relay: &Relay, above: Above, caller: Option<&Source>) -> Option<Self> {
+        Some(match above {
+            Above::Nothing => return None,
+            Above::Request => Self::Call,
+            _ if caller.is_some_and(Source::is_a_devices) => Self::Request,
+            _ if proxy::is_sidecars(&relay.span) => Self::Call,
+            Above::Root if proxy::is_gateways(&relay.span) => Self::Request,
+            Above::Break if proxy::is_gateways(&relay.span) => Self::LikelyRequest,
+            // A job's call through its sidecar looks like an outsider's request to a gateway.
+            _ if relay.has_ended_badly() => Self::LikelyCall,
+            _ => Self::Call,
+        })
     }
 
-    /// The trace's spans on this host. A plug-in's call shows its span before that has ended.
-    fn span_ids(&mut self, trace: TraceId) -> BTreeSet<u64> {
-        let (pool, mut ids) = (&mut self.pool, BTreeSet::new());
-        for extent in Vec::from_iter(pool.log.extents(self.settings.key.hash(trace))) {
-            ids.extend(pool.log.read(&pool.memory, extent, trace).filter_map(|(record, _)| match record.body {
-                Body::Span(span) => Some(SpanHead::scan_timing(span).id),
-                Body::Templated { values, .. } => backtrail_span::timing(values).map(|head| head.id),
-                Body::Call { span, .. } => Some(span),
-                _ => None,
-            }));
+    fn of_orphan(relay: &Relay) -> Self {
+        match () {
+            () if proxy::is_sidecars(&relay.span) || !relay.is_marked() && relay.source.is_an_sdks() => Self::LikelyCall,
+            () if relay.follows_a_call => Self::LikelyRequest,
+            () => Self::Request,
         }
-        ids
     }
 }

@@ -2,11 +2,10 @@
 //! the time of the oldest, and after a restart or a change of rules they are read from the pool again.
 
 use backtrail_model::Class;
-use backtrail_model::record::Record;
+use backtrail_model::record::{LOOSE_VISIT, Record};
 use backtrail_rules::Judge;
 
 use super::Agent;
-use super::relays::Relays;
 use super::templates::span_of;
 
 impl Agent {
@@ -37,14 +36,15 @@ impl Agent {
         self.judge.timings.forget_waiting();
         let (pool, mut requests, mut relays) = (&mut self.pool, Vec::new(), Vec::new());
         pool.log.scan(&pool.memory, since_ms..=u64::MAX, |Record { header, body }, came_ms| {
-            if Judge::is_request(header.flags)
+            let is_request = Judge::is_request(header.flags);
+            if (is_request || has_lost_relays && header.visit == LOOSE_VISIT)
                 && let Some(held) = self.sources.named(header.source, came_ms)
                 && let Some(span) = span_of(&self.templates, body)
             {
                 let came_ms = came_ms.max(since_ms);
-                if Relays::wants(&header, &span) {
+                if self.relays.wants(&header, &span, &held.source) {
                     relays.extend(has_lost_relays.then(|| (header, span.into_owned(), held, came_ms)));
-                } else if let Some(cause) = self.judge.judge_again(&header, &span, &held.source, came_ms) {
+                } else if is_request && let Some(cause) = self.judge.judge_again(&header, &span, &held.source, came_ms) {
                     requests.push((header.trace, cause));
                 }
             }

@@ -174,7 +174,7 @@ fn nginxs_504_blames_the_upstream_that_outlasted_it() {
 
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: the pod passes for another machine")]
-fn known_issue_a_pod_that_gives_only_its_host_name_has_its_nodes_name_and_clock() {
+fn known_issue_a_pod_that_gives_only_its_host_name_to_a_collector_has_its_nodes_name_and_clock() {
     let mail = server("mailer", "mail", 20, 70).kind(SpanKind::Consumer).skewed(5000);
     let case = failed_quote([inner("send", 10, 11).over([mail])]).measured(&[("gateway-1", 0), ("mailer-1", 5000)]);
     let read = |resource: &[_]| {

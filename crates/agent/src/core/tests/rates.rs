@@ -61,6 +61,14 @@ pub fn counted(report: &RateReport) -> [(u64, u64); 2] {
 }
 
 impl Rig {
+    /// All that the agent has counted, if it has run for under half a minute and has never been asked.
+    pub fn requests_counted(&mut self) -> u64 {
+        self.wait(10_000);
+        let mut reports = self.reports(None);
+        reports.extend(self.reports(reports.last().map(|report| report.id)));
+        reports.iter().map(|report| counted(report)[0].0).sum()
+    }
+
     fn reports(&mut self, after: Option<ReportId>) -> Vec<std::sync::Arc<RateReport>> {
         self.reports_at(BOOT_UNIX_MS, after)
     }

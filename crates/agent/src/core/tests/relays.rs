@@ -1,5 +1,6 @@
 //! Telling a gateway's requests from a sidecar's calls.
 
+use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::{LOOSE_VISIT, flag};
 
 use super::pool_search::request;
@@ -8,6 +9,7 @@ use super::redaction::wrap;
 use super::*;
 
 pub const EXPORTED: u8 = flag::TOP | flag::ENTRY | flag::AUTOMATIC | flag::REPEATABLE;
+const INNER: u8 = flag::AUTOMATIC | flag::REPEATABLE;
 const PARENT: u64 = 7;
 
 /// Its IDs and kind come before its times, as in any span from the OTLP ports.
@@ -29,6 +31,33 @@ fn inbound(trace: u64) -> Vec<u8> {
 
 pub fn export(rig: &mut Rig, records: &[Vec<u8>]) {
     rig.ingest(Batch { records: &records.concat(), ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) });
+}
+
+fn export_as(rig: &mut Rig, service: &str, (key, value): (&str, &str), records: &[Vec<u8>]) {
+    let resource = wrap(&[1], &[wrap(&[1], key.as_bytes()), wrap(&[2, 1], value.as_bytes())].concat());
+    let sources = [Source { resource, ..source(service) }];
+    let batch = Batch { records: &records.concat(), sources: &sources, ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) };
+    rig.agent.ingest(rig.now, &batch);
+    rig.advance();
+}
+
+/// A client span that says neither where its parent is nor what made it.
+fn unmarked(trace: u64, code: &str) -> Vec<u8> {
+    record(trace, LOOSE_VISIT, INNER, Body::Span(&quote(2, 3, PARENT, &[("http.status_code", code)])))
+}
+
+fn with_local_parent(span: &[u8]) -> Vec<u8> {
+    let mut span = span.to_vec();
+    write_field(&mut span, 16, Value::Fixed32(0x101));
+    span
+}
+
+/// Of the trace's trigger, which must have an error's priority. `None` if it has none.
+fn is_undecided(rig: &mut Rig, trace: u64) -> Option<bool> {
+    let (_, offer) = rig.offers().into_iter().find(|(_, offer)| offer.trace == TraceId::from(u128::from(trace)))?;
+    let OfferReason::Fired { trigger, cause, .. } = offer.reason else { panic!("{offer:?}") };
+    assert_eq!((trigger.class, &*cause.rule), (Class::Error, "failed"));
+    Some(cause.is_undecided)
 }
 
 #[test]
@@ -67,6 +96,7 @@ fn a_sidecars_call_waits_longer_for_its_parent_and_fires_if_that_never_comes() {
     export(&mut rig, &[inbound(2)]);
     rig.wait(6_000);
     assert_eq!([2, 3].map(|trace| rig.is_pinned(trace)), [false, true]);
+    assert_eq!(is_undecided(&mut rig, 3), Some(true));
 }
 
 #[test]
@@ -102,22 +132,76 @@ fn known_issue_a_sidecars_call_is_no_request_though_its_parent_comes_after_the_w
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: any parent in the pool makes it a call")]
-fn known_issue_a_gateways_failure_fires_though_a_collector_brings_its_callers_spans() {
-    let mut rig = Rig::new(4 << 20);
+fn a_gateways_failure_fires_though_a_collector_brings_its_callers_spans() {
     let (click, fetch) = (quote(6, 1, 0, &[]), quote(PARENT, 3, 6, &[("http.status_code", "503")]));
-    let inner = flag::AUTOMATIC | flag::REPEATABLE | flag::FAILED;
-    let records =
-        [record(1, LOOSE_VISIT, inner, Body::Span(&fetch)), record(1, LOOSE_VISIT, EXPORTED, Body::Span(&click))];
-    let resource = wrap(&[1], &[wrap(&[1], b"host.name"), wrap(&[2, 1], b"phone")].concat());
-    let sources = [Source { resource, ..source("app") }];
-    let batch =
-        Batch { records: &records.concat(), sources: &sources, ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) };
-    rig.agent.ingest(rig.now, &batch);
-    export(&mut rig, &[call(1, "503"), call(2, "503")]);
-    rig.wait(30_000);
-    assert!(rig.is_pinned(2));
-    assert!(rig.is_pinned(1), "KNOWN ISSUE: any parent in the pool makes it a call");
+    for (key, value, has_root, node, expected) in [
+        ("host.name", "phone", true, "emissary", Some(true)),
+        ("host.name", "phone", false, "emissary", Some(true)),
+        ("telemetry.sdk.language", "webjs", false, "emissary", Some(false)),
+        ("device.model.identifier", "iPhone3,4", true, "emissary", Some(false)),
+        ("host.name", "phone", true, "router~10.4.0.2", Some(false)),
+        ("host.name", "nightly-job", true, "sidecar~10.4.0.7", None),
+    ] {
+        let rig = &mut Rig::new(4 << 20);
+        let mut caller = vec![record(1, LOOSE_VISIT, INNER | flag::FAILED, Body::Span(&with_local_parent(&fetch)))];
+        caller.extend(has_root.then(|| record(1, LOOSE_VISIT, EXPORTED, Body::Span(&click))));
+        export_as(rig, "app", (key, value), &caller);
+        let span = quote(2, 3, PARENT, &[("http.status_code", "503"), ("response_flags", "UH"), ("node_id", node)]);
+        export(rig, &[record(1, LOOSE_VISIT, EXPORTED, Body::Span(&span))]);
+        rig.wait(21_000);
+        assert_eq!(is_undecided(rig, 1), expected, "{value} {node}");
+        assert_eq!(rig.requests_counted(), u64::from(has_root) + u64::from(expected == Some(false)), "{value} {node}");
+    }
+}
+
+#[test]
+fn a_call_that_a_request_survived_fires_nothing_however_deep_it_lies() {
+    let mut rig = Rig::new(4 << 20);
+    let fetch = with_local_parent(&quote(PARENT, 3, 6, &[("http.status_code", "503")]));
+    export_as(&mut rig, "app", ("host.name", "pod"), &[record(1, LOOSE_VISIT, INNER, Body::Span(&fetch))]);
+    export(&mut rig, &[call(1, "503")]);
+    rig.wait(15_000);
+    export_as(&mut rig, "app", ("host.name", "pod"), &[record(1, LOOSE_VISIT, EXPORTED, Body::Span(&quote(6, 2, 5, &[])))]);
+    rig.wait(15_000);
+    assert_eq!(rig.counts(Class::Error).fired, 0);
+}
+
+#[test]
+fn a_gateways_client_span_with_no_flags_and_no_mark_of_envoy_is_a_request() {
+    let report = report_of(|rig| {
+        export(rig, &[unmarked(1, "503"), unmarked(2, "200"), unmarked(3, "200")]);
+        rig.wait(6_000);
+        assert_eq!((is_undecided(rig, 1), rig.counts(Class::Error).fired), (Some(false), 1));
+    });
+    assert_eq!(counted(&report), [(3, 1); 2]);
+
+    let mut rig = Rig::new(4 << 20);
+    export(&mut rig, &[unmarked(1, "503")]);
+    let mut rig = rig.restart();
+    rig.wait(6_000);
+    assert!(rig.is_pinned(1));
+}
+
+#[test]
+fn an_applications_calls_with_no_flags_are_no_requests_though_their_parents_come_late() {
+    let report = report_of(|rig| {
+        export(rig, &[unmarked(2, "503"), unmarked(1, "503"), inbound(1)]);
+        rig.wait(6_000);
+        export(rig, &[unmarked(3, "503")]);
+        assert_eq!(rig.agent.relays.since_ms(), None);
+        rig.wait(21_000);
+        assert_eq!(rig.counts(Class::Error).fired, 0);
+    });
+    assert_eq!(counted(&report), [(1, 0); 2]);
+}
+
+#[test]
+fn an_sdks_first_calls_with_no_flags_are_not_counted_and_fail_as_undecided() {
+    let mut rig = Rig::new(4 << 20);
+    export_as(&mut rig, "job", ("telemetry.sdk.language", "python"), &[unmarked(1, "503"), unmarked(2, "200")]);
+    rig.wait(21_000);
+    assert_eq!((is_undecided(&mut rig, 1), rig.counts(Class::Error).fired), (Some(true), 1));
+    assert_eq!(rig.requests_counted(), 0);
 }
 
 #[test]
