@@ -33,6 +33,37 @@ Envoy's tracer derives the error status from the code, and sets it for a client 
 
 - `URX` is no sign of a missing answer. It also comes with the upstream's own last 503, or a 409.
 - `SI`, `DT` and `UMSDR` are `unknown`. An idle limit ends a healthy event stream and a hung upstream alike.
-- `DC` is taken as the client's. Envoy sets the same flag when it closes the connection itself: its connection manager's own test expects `DC` after a local close. Only the access log tells them apart. The request is kept either way if it had no response, but a response that Envoy cut is lost. Calling `DC` during a response `unknown` would keep it, along with every stream that its client leaves. That was not tried.
+- `DC` names no side. Envoy has set it for a local close too since its change 32627, and only the access log has the details. We first took it for the client's, which lost every response that Envoy cut. During a body it is now `unknown`, so each stream that its client leaves is kept too, under the bound on undecided triggers. A gRPC status, or a code with no body such as a WebSocket's 101, shows that the response was whole.
+- `DC` before the response still fires `cancelled`, though Envoy may have closed that connection too. The request is kept either way. As `aborted`, every client that gives up on a hung backend would stand beside the errors, and the trace would lose its cause, which only a slow trace takes from its longest wait.
+- nginx's module writes one server span with the status code and the bytes sent. It has no upstream, no declared length and no flag, so a body that broke off looks whole.
 
 **Wrong guesses.** I first let any of Envoy's flags excuse the status. Redaction writes the status to keep a failure whose code it hides, so a hidden 500 beside `DC` stopped being one. A test over every hidden key caught that. I also made a sidecar's abandoned call a mere success with no status, which moved the blame for a hung callee back to an untraced caller. A proxy always records a status, so that call is now surely unanswered.
+
+## Firing on doubt
+
+Two kinds of gateway still lost their failures: one with no mark of Envoy, and one whose outside caller's spans reach the same agent.
+
+**A parent proves nothing.** The first rule took any parent in the pool for proof of a call. The agent now follows the chain up to a span that served something. With no such span, two histories leave the same records:
+
+| History | Records |
+| --- | --- |
+| A phone's tap calls a gateway, which answers 503. | A healthy internal root, its failed client span, and the proxy's |
+| A job calls through its sidecar, gets a 503 and carries on. | The same |
+
+Such a failure fires `failed` as undecided, and is not counted. A browser's or a phone's resource settles it, and so does Istio's `node_id`. Comparing the two resources' machines was rejected: Envoy names none, so a pod's own sidecar would pass for another machine.
+
+**An unmarked client span.** Every older SDK, and all of Zipkin, sends client spans with no flags.
+
+| Option | Why not |
+| --- | --- |
+| Flag each as an entry at the OTLP port | Digests go by that flag, so every call of an older SDK would become a visit in causes. |
+| Hold each for its parent | A copy and a read of the pool for every call, and each long job's calls would count as requests. |
+| Hold only the failures | A gateway's rates would show only failures. |
+| A service with any server span is an application | One listener for health checks would hide a gateway's outage. |
+| **Hold them until the service has exported the parent of one** | Chosen. An application pays for one export delay after each start of its agent. |
+
+The span is judged as an inner one at once, and as a request only once it has proved to be an orphan. Its record keeps an inner span's flags, so a backend's span is the trace's title if there is one.
+An older SDK whose first request outlasts 20 s gets its failed calls kept as undecided. Each stock span now pays a scan of its head, and a client span one of its fields. Neither was timed.
+
+**A parent that comes after the wait** stays open. At 20 s, a sidecar's call under a long request and a request to a proxy that is both sidecar and gateway are the same span with no parent. To wait for ever loses the second, and no wait covers every request.
+We tried to label it by the evidence. It is now undecided if the proxy's last span was a call, and under Istio it is not counted. A longer memory than that one span was rejected: one inner caller would turn a gateway's whole outage into undecided traces.

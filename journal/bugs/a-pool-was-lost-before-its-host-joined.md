@@ -24,7 +24,7 @@ The oracle's excuse is gone. The simulated boot clock now starts at the reboot, 
 **What it missed.** A tester of the fix had a pool say goodbye, run again unheard, and be lost. The coordinator knew that epoch, and so kept trusting the goodbye. A reported loss now overrides it: `a_pool_that_ran_again_after_its_goodbye_and_was_lost_unheard_is_a_gap`.
 The same tester had an unused pool end with no link to hear its goodbye, which then put every watched trace in doubt. Its note is now removed too.
 
-**Still open.** Only the Rust SDK makes a ring before the first agent has run. A plug-in or a stock SDK leaves those spans to its exporter. If that process dies first, the machine holds no sign of it, and looks like one that served nothing.
+**Still open.** The Rust SDK and the plug-ins make their folder before the first agent has run. A stock SDK, or a plug-in that cannot reach that folder, has those spans only in memory. If that process dies first, the machine holds no sign of it, and looks like one that served nothing.
 An [inventory](../../docs/inventory.md) that names the host closes this. Test: `known_issue_a_visit_that_an_exporter_lost_before_its_hosts_first_agent_is_a_gap`.
 
 | History | What the host's first agent finds |

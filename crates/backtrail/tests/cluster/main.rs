@@ -5,6 +5,7 @@ mod deploying;
 mod disks;
 mod doors;
 mod drafts;
+mod exporters;
 mod inquiries;
 mod inventory;
 mod keys;

@@ -38,3 +38,13 @@ fn a_restarted_agent_counts_only_what_is_new_in_a_batch() {
     });
     assert_eq!(counted(&report), [(1, 1); 2]);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: only the first pool has the span")]
+fn known_issue_a_span_that_is_sent_again_to_an_agent_with_a_new_pool_fires_nothing() {
+    let fired = [Rig::new(4 << 20), Rig::new(4 << 20)].map(|mut rig| {
+        export(&mut rig, &[served(1, 2, "500")]);
+        rig.counts(Class::Error).fired
+    });
+    assert_eq!(fired, [1, 0], "KNOWN ISSUE: only the first pool has the span");
+}
