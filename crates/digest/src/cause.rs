@@ -315,9 +315,11 @@ impl Node {
         self.service == trigger.cause.service && self.name == trigger.cause.operation
     }
 
-    /// Whether it is a visit whose code says that a server beyond it has failed.
+    /// Whether it is a request whose code says that a server beyond it has failed.
     fn blames_upstream(&self) -> bool {
-        self.is(role::TOP) && self.failure.as_ref().is_some_and(|it| GATEWAY_ERRORS.contains(&it.label.as_str()))
+        // A gateway's only span may be a client span.
+        let is_request = self.is(role::TOP) || self.is(role::CLIENT) && !self.is(role::PLACED);
+        is_request && self.failure.as_ref().is_some_and(|it| GATEWAY_ERRORS.contains(&it.label.as_str()))
     }
 
     /// Whether it undoes a transaction, which is part of passing a failure on.

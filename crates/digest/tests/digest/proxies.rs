@@ -2,6 +2,7 @@
 
 use backtrail_digest::{Builder, Merger};
 use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::{Header, Record};
 use backtrail_model::{Basis, Class, Headline};
 use opentelemetry_proto::tonic::trace::v1::span::SpanKind;
 
@@ -163,6 +164,19 @@ fn nginx_is_not_surely_the_cause_of_its_502() {
             assert_eq!((&*headline.cause.unwrap().site.service, headline.is_cause_approximate), ("nginx", is_approximate));
         }
     }
+}
+
+#[test]
+fn a_gateway_with_only_an_unmarked_client_span_is_not_surely_the_cause_of_its_502() {
+    let span = server("gateway", "GET", 0, 3).kind(SpanKind::Client).with("http.status_code", "502");
+    let case = kept(Class::Error, "gateway", "GET", span.called_from_outside());
+    let mut visits = case.tree.visits(true);
+    for bytes in &mut visits[0].records {
+        let (record, mut inner) = (Record::parse(bytes).unwrap().0, Vec::new());
+        Record { header: Header { flags: 0, ..record.header }, ..record }.append_to(&mut inner);
+        *bytes = inner;
+    }
+    assert!(case.headline(&merged(&visits, 0)).is_cause_approximate);
 }
 
 #[test]
