@@ -142,7 +142,13 @@ impl Outlet {
     }
 
     /// Returns once the agent has taken every span. After a failure, it may have taken some.
-    pub async fn export(&self, request: &[u8], exporter: Exporter, sender: Option<u64>, tally: &mut Tally) -> Result<(), Failure> {
+    pub async fn export(
+        &self,
+        request: &[u8],
+        exporter: Exporter,
+        sender: Option<u64>,
+        tally: &mut Tally,
+    ) -> Result<(), Failure> {
         let mut fields = Fields::new(request);
         if fields.any(|field| matches!(field, (1, value) if !matches!(value, Value::Bytes(_)))) {
             return Err(Failure::Malformed);

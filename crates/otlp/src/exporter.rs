@@ -3,8 +3,15 @@
 //! An SDK exports to the agent on its own machine, whatever its container is called. Only a Collector brings other machines' spans.
 
 /// How an SDK's `User-Agent` begins: as OTLP specifies, as Go and older releases have it, or as its gRPC library leaves it.
-const SDKS: [&str; 7] =
-    ["OTel-OTLP-Exporter-", "OTel OTLP Exporter ", "grpc-python", "grpc-node", "grpc-java", "grpc-dotnet", "grpc-csharp"];
+const SDKS: [&str; 7] = [
+    "OTel-OTLP-Exporter-",
+    "OTel OTLP Exporter ",
+    "grpc-python",
+    "grpc-node",
+    "grpc-java",
+    "grpc-dotnet",
+    "grpc-csharp",
+];
 /// The letters from which Kubernetes draws the ends of pods' names.
 const POD_LETTERS: &[u8] = b"bcdfghjklmnpqrstvwxz2456789";
 
@@ -34,7 +41,9 @@ impl Exporter {
 /// Docker's 12 hexadecimal digits, or a name that Kubernetes has ended with five random letters.
 fn is_generated_for_a_container(name: &str) -> bool {
     match name.rsplit_once('-') {
-        Some((_, end)) => end.len() == 5 && end.bytes().all(|it| POD_LETTERS.contains(&it)) && end.parse::<u32>().is_err(),
+        Some((_, end)) => {
+            end.len() == 5 && end.bytes().all(|it| POD_LETTERS.contains(&it)) && end.parse::<u32>().is_err()
+        }
         None => name.len() == 12 && name.bytes().all(|it| it.is_ascii_hexdigit()),
     }
 }

@@ -57,7 +57,8 @@ impl Agent {
     }
 
     fn read_earlier_copies(&mut self, trace: TraceId) {
-        let (pool, EarlierCopies { until_ms, next_check_ms, trace: last, spans }) = (&mut self.pool, &mut self.earlier_copies);
+        let (pool, EarlierCopies { until_ms, next_check_ms, trace: last, spans }) =
+            (&mut self.pool, &mut self.earlier_copies);
         if self.now.ms >= *next_check_ms {
             *next_check_ms = self.now.ms + CHECK_MS;
             until_ms.take_if(|until_ms| pool.log.oldest_ms().is_none_or(|oldest_ms| oldest_ms > *until_ms));

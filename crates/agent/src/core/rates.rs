@@ -137,7 +137,8 @@ impl Rates {
     pub fn recall_copy(&mut self, trace: TraceId, head: &SpanHead<'_>, has_failed: bool) {
         let hash = Copies::hash(trace, head);
         if self.copies.get(hash).is_none() {
-            self.copies.note(hash, Counted::before_restart(head.duration_ns().filter(|&ns| ns <= LONGEST_NS), has_failed));
+            self.copies
+                .note(hash, Counted::before_restart(head.duration_ns().filter(|&ns| ns <= LONGEST_NS), has_failed));
         }
     }
 

@@ -89,7 +89,9 @@ impl Relays {
             && match decides_outcome(header.flags) {
                 true => proxy::is_proxys(span),
                 false => {
-                    !self.applications.contains(&source.service) && is_parent_remote(span).is_none() && !proxy::is_proxys(span)
+                    !self.applications.contains(&source.service)
+                        && is_parent_remote(span).is_none()
+                        && !proxy::is_proxys(span)
                 }
             }
     }
@@ -229,7 +231,9 @@ impl Standing {
 
     fn of_orphan(relay: &Relay) -> Self {
         match () {
-            () if proxy::is_sidecars(&relay.span) || !relay.is_marked() && relay.source.is_an_sdks() => Self::LikelyCall,
+            () if proxy::is_sidecars(&relay.span) || !relay.is_marked() && relay.source.is_an_sdks() => {
+                Self::LikelyCall
+            }
             () if relay.follows_a_call => Self::LikelyRequest,
             () => Self::Request,
         }

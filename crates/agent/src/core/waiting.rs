@@ -44,7 +44,8 @@ impl Agent {
                 let came_ms = came_ms.max(since_ms);
                 if self.relays.wants(&header, &span, &held.source) {
                     relays.extend(has_lost_relays.then(|| (header, span.into_owned(), held, came_ms)));
-                } else if is_request && let Some(cause) = self.judge.judge_again(&header, &span, &held.source, came_ms) {
+                } else if is_request && let Some(cause) = self.judge.judge_again(&header, &span, &held.source, came_ms)
+                {
                     requests.push((header.trace, cause));
                 }
             }

@@ -161,7 +161,10 @@ fn nginx_is_not_surely_the_cause_of_its_502() {
     for (code, is_approximate) in [("502", true), ("504", true), ("500", false), ("503", false)] {
         for subrequest in [None, Some(server("login", "check", 1, 5))] {
             let headline = behind_one_agent(&nginx(code, subrequest), |_| Vec::new());
-            assert_eq!((&*headline.cause.unwrap().site.service, headline.is_cause_approximate), ("nginx", is_approximate));
+            assert_eq!(
+                (&*headline.cause.unwrap().site.service, headline.is_cause_approximate),
+                ("nginx", is_approximate)
+            );
         }
     }
 }

@@ -72,11 +72,17 @@ impl Agent {
                 };
                 let Some(SpanHead { id, parent, .. }) = head else { continue };
                 // Its template may have the kind.
-                let takes_work = |span: &[u8]| matches!(SpanHead::scan_timing(span).kind.into(), KIND_SERVER | KIND_CONSUMER);
+                let takes_work =
+                    |span: &[u8]| matches!(SpanHead::scan_timing(span).kind.into(), KIND_SERVER | KIND_CONSUMER);
                 let serves = is_counted
-                    || header.flags & flag::TOP != 0 && span_of(&self.templates, record.body).is_some_and(|it| takes_work(&it));
+                    || header.flags & flag::TOP != 0
+                        && span_of(&self.templates, record.body).is_some_and(|it| takes_work(&it));
                 let link = links.entry(id).or_default();
-                *link = Link { parent, source: record.body.has_source().then_some(header.source), serves: serves || link.serves };
+                *link = Link {
+                    parent,
+                    source: record.body.has_source().then_some(header.source),
+                    serves: serves || link.serves,
+                };
             }
         }
         Ancestry { trace, links }

@@ -27,7 +27,9 @@ impl Rig {
         self.release(0, trace, Outcome::Closed);
         let service = |number| {
             self.sent.iter().rev().find_map(|(_, message)| match message {
-                ToCoordinator::Source { number: defined, source, .. } if *defined == number => Some(source.service.clone()),
+                ToCoordinator::Source { number: defined, source, .. } if *defined == number => {
+                    Some(source.service.clone())
+                }
                 _ => None,
             })
         };

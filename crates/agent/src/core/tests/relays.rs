@@ -36,7 +36,8 @@ pub fn export(rig: &mut Rig, records: &[Vec<u8>]) {
 fn export_as(rig: &mut Rig, service: &str, (key, value): (&str, &str), records: &[Vec<u8>]) {
     let resource = wrap(&[1], &[wrap(&[1], key.as_bytes()), wrap(&[2, 1], value.as_bytes())].concat());
     let sources = [Source { resource, ..source(service) }];
-    let batch = Batch { records: &records.concat(), sources: &sources, ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) };
+    let batch =
+        Batch { records: &records.concat(), sources: &sources, ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) };
     rig.agent.ingest(rig.now, &batch);
     rig.advance();
 }
@@ -161,7 +162,12 @@ fn a_call_that_a_request_survived_fires_nothing_however_deep_it_lies() {
     export_as(&mut rig, "app", ("host.name", "pod"), &[record(1, LOOSE_VISIT, INNER, Body::Span(&fetch))]);
     export(&mut rig, &[call(1, "503")]);
     rig.wait(15_000);
-    export_as(&mut rig, "app", ("host.name", "pod"), &[record(1, LOOSE_VISIT, EXPORTED, Body::Span(&quote(6, 2, 5, &[])))]);
+    export_as(
+        &mut rig,
+        "app",
+        ("host.name", "pod"),
+        &[record(1, LOOSE_VISIT, EXPORTED, Body::Span(&quote(6, 2, 5, &[])))],
+    );
     rig.wait(15_000);
     assert_eq!(rig.counts(Class::Error).fired, 0);
 }
