@@ -42,6 +42,9 @@ pub(crate) struct Summary {
     last: String,
     response_ns: Option<u64>,
     longest_wait: Option<ShownWait>,
+    /// The spans that match a search's query.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub matched: Option<serde_json::Value>,
 }
 
 #[derive(Debug, Serialize)]
@@ -152,6 +155,7 @@ impl Summary {
             last: time_ns(opened.searched_outline().last_unix_ns()),
             response_ns: evidence.headline.response_ns,
             longest_wait: wait.map(|wait| ShownWait::of(*wait, evidence.headline.wait_excess_ns)),
+            matched: None,
         }
     }
 }

@@ -35,6 +35,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "keep.js",
     "live.js",
     "main.js",
+    "matched.js",
     "now.js",
     "pasted.js",
     "plot.js",

@@ -95,7 +95,11 @@ impl Entries {
         evidence.ok_or(PackError::Corrupt)
     }
 
-    fn source(&self, number: u32) -> Result<&Arc<Source>, PackError> {
+    pub(crate) fn source_hash(&self, number: u32) -> Option<u64> {
+        if let AnyListing::Current(listing) = &self.0 { listing.source_hash(number) } else { None }
+    }
+
+    pub(crate) fn source(&self, number: u32) -> Result<&Arc<Source>, PackError> {
         let source = match &self.0 {
             AnyListing::Former(former) => former.sources.get(number as usize),
             AnyListing::Current(listing) => listing.source(number),
@@ -132,17 +136,17 @@ impl Content {
 /// A block, checked and decompressed. An entry's spans become OTLP only when it is asked for.
 #[derive(Debug)]
 pub struct Block {
-    entries: Entries,
+    pub(crate) entries: Entries,
     /// Each entry's groups.
     slots: Vec<Vec<Group>>,
-    table: Table,
+    pub(crate) table: Table,
 }
 
 #[derive(Debug)]
-struct Group {
-    source: u32,
+pub(crate) struct Group {
+    pub source: u32,
     count: u32,
-    rows: Range<usize>,
+    pub rows: Range<usize>,
 }
 
 impl Group {
@@ -200,7 +204,12 @@ impl Block {
         self.slot(slot).map_or(0, |groups| groups.iter().map(|group| self.table.size(group.rows.clone())).sum())
     }
 
-    fn slot(&self, slot: u32) -> Result<&Vec<Group>, PackError> {
+    /// An entry's evidence, but for its skeleton. `None` for a chunk.
+    pub fn bare_evidence(&self, slot: u32) -> Result<Option<Evidence>, PackError> {
+        self.entries.evidence_by(slot, Listing::bare_evidence)
+    }
+
+    pub(crate) fn slot(&self, slot: u32) -> Result<&Vec<Group>, PackError> {
         self.slots.get(slot as usize).ok_or(PackError::Corrupt)
     }
 
@@ -220,7 +229,7 @@ impl Block {
     pub fn terms(&self, slots: impl IntoIterator<Item = u32>, each: &mut impl FnMut(u64)) -> Result<(), PackError> {
         let (mut given, mut given_sources) = (TermsGiven::default(), HashSet::default());
         for slot in slots {
-            let (groups, evidence) = (self.slot(slot)?, &self.entries.evidence_by(slot, Listing::bare_evidence)?);
+            let (groups, evidence) = (self.slot(slot)?, &self.bare_evidence(slot)?);
             if let Some(Evidence { headline, triggers, gaps, .. }) = evidence {
                 term::of_seal(headline, triggers, gaps, &mut |term| each(term.hash()));
             }

@@ -34,6 +34,8 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    pub const ALL: [Self; 3] = [Self::Complete, Self::Unverified, Self::Partial];
+
     pub fn of(gaps: &[Gap]) -> Self {
         match gaps {
             [] => Self::Complete,

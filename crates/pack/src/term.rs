@@ -1,6 +1,6 @@
 //! Terms: the facts about a trace that search can ask for.
 //!
-//! The same walk fills an entry's filter and later confirms a match, so the two cannot disagree.
+//! They fill an entry's filter. A match is confirmed by its [facts](crate::fact), each of whose attributes has a term.
 
 use std::sync::LazyLock;
 
@@ -10,7 +10,7 @@ use backtrail_model::{Gap, GapReason, Headline, Source, SpanGroup, TraceId, Trig
 use backtrail_rules::has_failed;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Outline;
+use crate::{Outline, fact};
 
 /// Values nested deeper in arrays and maps are neither shown nor searched. Maps this deep stay within the usual limits of
 /// 100 levels in protobuf and 128 in JSON.
@@ -39,6 +39,16 @@ pub enum Term<'a> {
 }
 
 impl<'a> Term<'a> {
+    #[inline]
+    pub fn attribute(key: &'a [u8], value: fact::Value<'a>) -> Self {
+        match value {
+            fact::Value::Text(text) => Self::Attribute(key, text),
+            fact::Value::Integer(number) => Self::Integer(key, number),
+            fact::Value::Double(number) => Self::double(key, number),
+            fact::Value::Boolean(flag) => Self::Attribute(key, if flag { b"true" } else { b"false" }),
+        }
+    }
+
     /// The term of an attribute whose value is this double.
     pub fn double(key: &'a [u8], number: f64) -> Self {
         if number as i64 as f64 == number {
@@ -146,11 +156,6 @@ pub fn of_group(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
     of_spans(group, each);
 }
 
-/// Whether any of the group's spans has not failed.
-pub fn has_success(group: &SpanGroup) -> bool {
-    Fields::new(&group.bytes).any(|field| matches!(field, (2, Value::Bytes(span)) if !has_failed(span)))
-}
-
 /// The terms of a group without those of its source.
 pub fn of_spans(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
     of_span_bytes(&group.source.service, &group.bytes, each);
@@ -173,7 +178,7 @@ pub fn of_span(service: &[u8], span: &[u8], each: &mut impl FnMut(Term<'_>)) {
 }
 
 /// Jaeger and its users know a failed span by this tag.
-pub(crate) const FAILED: Term<'static> = Term::Attribute(b"error", b"true");
+pub const FAILED: Term<'static> = Term::Attribute(b"error", b"true");
 
 pub(crate) fn of_outcome(span: &[u8], each: &mut impl FnMut(Term<'_>)) {
     if has_failed(span) {
@@ -262,27 +267,7 @@ pub(crate) fn short_bytes(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     }
 }
 
-/// An array has the terms of its elements, and a map those of its members under `key.member`.
+/// The terms of an `AnyValue`.
 pub(crate) fn of_value(key: &[u8], value: &[u8], depth: u32, each: &mut impl FnMut(Term<'_>)) {
-    let members = |list| {
-        Fields::new(list).filter_map(|field| if let (1, Value::Bytes(member)) = field { Some(member) } else { None })
-    };
-    match Fields::new(value).filter(|&(number, _)| number <= 7).last() {
-        Some((1 | 7, Value::Bytes(text))) => each(Term::Attribute(key, text)),
-        Some((2, Value::Varint(flag))) => each(Term::Attribute(key, if flag == 0 { b"false" } else { b"true" })),
-        Some((3, Value::Varint(number))) => each(Term::Integer(key, number as i64)),
-        Some((4, Value::Fixed64(bits))) => each(Term::double(key, f64::from_bits(bits))),
-        Some((5, Value::Bytes(array))) if depth < MAX_VALUE_DEPTH => {
-            members(array).for_each(|element| of_value(key, element, depth + 1, each));
-        }
-        Some((6, Value::Bytes(map))) if depth < MAX_VALUE_DEPTH => {
-            for (member, value) in members(map).map(split_pair) {
-                // The cap keeps a long key over many members from costing their product.
-                if key.len() <= 1024 {
-                    of_value(&[key, b".", member].concat(), value, depth + 1, each);
-                }
-            }
-        }
-        _ => {}
-    }
+    fact::of_value(key, value, depth, &mut |key, value| each(Term::attribute(key, value)));
 }

@@ -2,8 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use backtrail_model::Category;
 use backtrail_model::open_calls::Proximity;
+use backtrail_model::version::Since;
+use backtrail_model::{Category, TraceId};
 use backtrail_pack::{Outline, Verdict};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -19,6 +20,9 @@ pub struct Bounds {
     pub verdict: Option<Verdict>,
     pub doubt: Option<Proximity>,
     pub kind: Option<u64>,
+    /// Only the index checks it, to spare reads. The query that names the trace decides.
+    #[serde(default, with = "Since::<12>")]
+    pub trace: Option<TraceId>,
 }
 
 /// The bounds that a ruling can bring a trace into, or take it out of.
@@ -45,6 +49,7 @@ impl Default for Bounds {
             verdict: None,
             doubt: None,
             kind: None,
+            trace: None,
         }
     }
 }

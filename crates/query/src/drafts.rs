@@ -6,12 +6,14 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Instant;
 
+use backtrail_model::version::Since;
 use backtrail_model::{Doubt, Gap, GapReason, Headline, Seal, Text, TraceId};
 use backtrail_pack::{Effort, Evidence, Item, Outline, Packer};
 use backtrail_wire::tagged;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::traceql::Matched;
 use crate::{Bounds, Key, Terms};
 
 const SETTLING: &str = "the trace is settling: a stock SDK may yet export a part of it";
@@ -24,6 +26,9 @@ pub enum DraftQuestion {
     Search(Box<DraftSearch>),
     /// It is about no draft, and only travels the same way.
     Inquiry(Box<backtrail_wire::inquiry::Inquiry>),
+    /// A search with [`Terms::query`]. A coordinator that would skip that field fails on this variant, and so never finds too many.
+    #[serde(serialize_with = "Since::<12>::variant")]
+    Query(Box<DraftSearch>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,6 +39,15 @@ pub struct DraftSearch {
     /// These traces may match at `below` or above it too.
     pub followed: Vec<TraceId>,
     pub limit: usize,
+    /// How many of a draft's spans that match [`Terms::query`] are shown.
+    #[serde(default, with = "Since::<12>")]
+    pub shown_spans: usize,
+}
+
+impl From<DraftSearch> for DraftQuestion {
+    fn from(search: DraftSearch) -> Self {
+        if search.terms.query.is_some() { Self::Query(search.into()) } else { Self::Search(search.into()) }
+    }
 }
 
 /// One coordinator's answer to a search.
@@ -44,6 +58,9 @@ pub struct Matches {
     /// More match below the last of `found`.
     pub has_more: bool,
     pub ran_out_of_time: bool,
+    /// One for each of `found`, if the search has a query.
+    #[serde(default, with = "Since::<12>")]
+    pub matched: Vec<Matched>,
 }
 
 /// A draft is never complete, so it has a gap that says why.
@@ -73,7 +90,10 @@ impl Drafts {
     pub fn search(&self, search: &DraftSearch, deadline: Instant) -> Bytes {
         /// So many are examined whatever the time, so that a busy machine still searches a quiet coordinator.
         const ALWAYS_EXAMINED: usize = 256;
-        let DraftSearch { bounds, terms, below, followed, limit } = search;
+        let DraftSearch { bounds, terms, below, followed, limit, shown_spans } = search;
+        if terms.query.as_ref().is_some_and(|query| query.check().is_err()) {
+            return Bytes::new();
+        }
         let mut matches = Matches::default();
         let first = self.0.partition_point(|&(key, _)| below.is_some_and(|below| key >= below));
         let followed: foldhash::HashSet<_> = followed.iter().collect();
@@ -90,10 +110,15 @@ impl Drafts {
                 as_of_unix_us: seal.as_of_unix_us,
                 ..Evidence::default()
             });
-            if bounds.admit(&outline(seal, &evidence.gaps)) && terms.are_met_by_draft(&evidence, &seal.spans) {
+            if bounds.admit(&outline(seal, &evidence.gaps))
+                && terms.are_met_by_draft(seal.trace, &evidence, &seal.spans)
+            {
                 matches.has_more = matches.found.len() >= *limit;
                 if matches.has_more {
                     break;
+                }
+                if let Some(query) = &terms.query {
+                    matches.matched.push(query.matched((seal.trace, &evidence), &seal.spans.to_otlp(), *shown_spans));
                 }
                 matches.found.push((*key, evidence));
             }

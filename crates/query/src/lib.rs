@@ -2,12 +2,15 @@
 
 mod bounds;
 pub mod drafts;
+mod sieve;
 pub mod slices;
 mod terms;
+pub mod traceql;
 
 use backtrail_model::TraceId;
 pub use bounds::{Bounds, Hashes, Judgement, all_of, outline_hashes};
 use serde::{Deserialize, Serialize};
+pub use sieve::Sieve;
 pub use terms::{Seen, Terms};
 
 /// Begins what a count by host shows for a call that reached no host. No host's name has a space.
@@ -16,7 +19,7 @@ pub const NO_ANSWER: &str = "no answer from ";
 /// A trace's place in the results, which come greatest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key {
-    /// See [`backtrail_pack::Outline::listed_unix_ns`].
+    /// See [`backtrail_pack::Outline::listed_unix_ns`]. In a search for the longest traces it is the duration.
     pub unix_ns: u64,
     pub trace: TraceId,
 }

@@ -6,6 +6,8 @@ mod jaeger_v3;
 mod model;
 mod survey;
 mod tempo;
+mod tempo_search;
+mod tempo_tags;
 mod viewable;
 mod warned;
 
@@ -24,7 +26,10 @@ pub(crate) fn reads() -> Router<Api> {
 
 /// The routes that search.
 pub(crate) fn searches() -> Router<Api> {
-    Router::new().nest("/jaeger/api", jaeger::searches()).nest("/jaeger/api/v3", jaeger_v3::searches())
+    Router::new()
+        .nest("/jaeger/api", jaeger::searches())
+        .nest("/jaeger/api/v3", jaeger_v3::searches())
+        .nest("/tempo", tempo::searches())
 }
 
 /// The attribute that tells a viewer why a trace was kept, where its spans do not show that.

@@ -29,7 +29,7 @@ const DEFAULT_LIMIT: usize = 100;
 /// Jaeger's search returns whole traces, and its page holds them all at once.
 pub(super) const SPANS_IN_SEARCH: usize = 5000;
 /// The lists of services and operations look at this many recent traces.
-const SURVEYED_TRACES: usize = 200;
+pub(super) const SURVEYED_TRACES: usize = 200;
 const TRACES_AHEAD: usize = 16;
 
 pub(super) struct Query {
@@ -45,6 +45,13 @@ pub(super) struct Found {
     /// The limit was reached, and older traces may match too.
     pub has_more: bool,
     /// The caveat is only a loss, which lasts for a retention.
+    pub is_lasting: bool,
+}
+
+/// Why a search may lack traces that match.
+pub(super) struct Caveat {
+    pub text: String,
+    /// As in [`Found`].
     pub is_lasting: bool,
 }
 
@@ -116,26 +123,28 @@ impl Api {
         let limit = limit.filter(|&limit| limit > 0).unwrap_or(DEFAULT_LIMIT).min(MAX_LIMIT);
         let results = self.search_with_undecided(&bounds, &terms, limit).await?;
         let has_more = results.found.len() > limit || results.next.is_some() && results.found.len() == limit;
+        let caveat = self.caveat(&bounds, &results);
+        let is_lasting = caveat.as_ref().is_none_or(|caveat| caveat.is_lasting);
+        let traces: Vec<_> = results.found.into_iter().take(limit).map(|(_, trace)| trace).collect();
+        match caveat.map(|caveat| caveat.text) {
+            Some(caveat) if traces.is_empty() && !is_lasting => Err(Unavailable(caveat)),
+            caveat => Ok(Found { traces, caveat, has_more, is_lasting }),
+        }
+    }
+
+    pub(super) fn caveat<T>(&self, bounds: &Bounds, results: &Results<T>) -> Option<Caveat> {
         let out_of_time = results.searched_back_to_unix_ns.map(time_ns).map(|time| {
             format!("the search ran out of time and got back only to {time}: end its range there to go on")
         });
         let (missed, shards) = (results.unreachable.0.len(), self.store.shards());
         let out_of_reach = (missed > 0).then(|| format!("the search could not reach {missed} of {shards} shards"));
         let is_lasting = out_of_time.is_none() && out_of_reach.is_none();
-        let has_failed = results.found.is_empty() && !is_lasting;
         let lossy = results.maybe_lost.len();
         let lost = (lossy > 0).then(|| format!("{lossy} of {shards} shards may have lost traces of this time"));
         let expiry = self.expiry_after(*bounds.active_unix_ns.end());
         let expired = expiry.map(|time| format!("the retention has removed the traces from before {time}"));
-        let traces = results.found.into_iter().take(limit).map(|(_, trace)| trace).collect();
-        match [out_of_time, out_of_reach, lost, expired]
-            .into_iter()
-            .flatten()
-            .reduce(|one, other| format!("{one}; {other}"))
-        {
-            Some(caveat) if has_failed => Err(Unavailable(caveat)),
-            caveat => Ok(Found { traces, caveat, has_more, is_lasting }),
-        }
+        let reasons = [out_of_time, out_of_reach, lost, expired].into_iter().flatten();
+        reasons.reduce(|one, other| format!("{one}; {other}")).map(|text| Caveat { text, is_lasting })
     }
 
     /// Jaeger has no classes, so its search for `error=true` also finds the undecided traces that meet the other terms.

@@ -1,4 +1,4 @@
-//! Tempo's trace-by-ID, in both of its versions.
+//! Tempo's routes, and its trace-by-ID in both versions.
 
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use backtrail_pack::Verdict;
 use serde_json::json;
 
 use super::viewable::{NeverEmpty, Strict};
+use super::{tempo_search, tempo_tags};
 use crate::Api;
 use crate::doubt::DOUBT_KEY;
 use crate::error::Failure;
@@ -23,12 +24,22 @@ use crate::spans::{Framed, Render, Window};
 use crate::traces::JSON;
 
 const PROTOBUF: &str = "application/protobuf";
+const NO_METRICS: &str = "TraceQL's metrics are not supported: only flagged traces are stored, so they would be false";
 
 pub(super) fn router() -> Router<Api> {
     Router::new()
         .route("/api/echo", get(async || "echo"))
         .route("/api/traces/{id}", get(async |api, id, headers| plain(first_version(api, id, headers).await)))
         .route("/api/v2/traces/{id}", get(async |api, id, headers| plain(second_version(api, id, headers).await)))
+}
+
+pub(super) fn searches() -> Router<Api> {
+    let values = async |api, path, params| plain(tempo_tags::values(api, path, params).await);
+    Router::new()
+        .route("/api/search", get(async |api, params| plain(tempo_search::search(api, params).await)))
+        .route("/api/v2/search/tags", get(async |api, params| plain(tempo_tags::tags(api, params).await)))
+        .route("/api/v2/search/tag/{*path}", get(values))
+        .route("/api/metrics/{*path}", get(async || plain(Err(Failure::bad(NO_METRICS)))))
 }
 
 /// Tempo's errors are text, which Grafana shows as it is.

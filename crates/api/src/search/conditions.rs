@@ -2,6 +2,7 @@
 
 use backtrail_pack::term::Term;
 use backtrail_pack::{BadComparison, Comparison};
+use backtrail_query::traceql::Query;
 use backtrail_query::{Bounds, Terms};
 use futures::TryStreamExt;
 
@@ -14,7 +15,17 @@ use crate::reader::{Opened, offload, unpacked_bytes};
 const MAX_ATTRIBUTES: usize = 16;
 const MAX_CAUSE_VALUES: usize = 8;
 
-pub(crate) fn take_bounds(params: &mut Params) -> Result<Bounds, Failure> {
+pub(crate) fn take(params: &mut Params) -> Result<(Bounds, Terms), Failure> {
+    let (mut bounds, terms) = (take_bounds(params)?, take_terms(params)?);
+    terms.query.iter().for_each(|query| query.narrow(&mut bounds));
+    Ok((bounds, terms))
+}
+
+pub(crate) fn take_query(params: &mut Params) -> Result<Option<Query>, Failure> {
+    params.text("q")?.map(|text| text.parse()).transpose().map_err(Failure::bad)
+}
+
+fn take_bounds(params: &mut Params) -> Result<Bounds, Failure> {
     let (start, end) = (params.time_ns("start")?, params.time_ns("end")?);
     let (shortest, longest) = (params.duration_ns("min_duration")?, params.duration_ns("max_duration")?);
     checked(Bounds {
@@ -24,6 +35,7 @@ pub(crate) fn take_bounds(params: &mut Params) -> Result<Bounds, Failure> {
         verdict: params.variant("verdict", "complete, unverified or partial")?,
         doubt: params.variant("doubt", "near or remote")?,
         kind: params.hex("kind")?,
+        trace: None,
     })
 }
 
@@ -37,10 +49,10 @@ pub(crate) fn checked(bounds: Bounds) -> Result<Bounds, Failure> {
     Ok(bounds)
 }
 
-pub(crate) fn take_terms(params: &mut Params) -> Result<Terms, Failure> {
+fn take_terms(params: &mut Params) -> Result<Terms, Failure> {
     let (service, operation, host) = (params.text("service")?, params.text("operation")?, params.text("host")?);
     let (rule, related) = (params.text("rule")?, params.take("related", "a trace ID", |id| id.parse().ok())?);
-    let mut terms = Terms { service, operation, host, rule, related, ..Terms::default() };
+    let mut terms = Terms { service, operation, host, rule, related, query: take_query(params)?, ..Terms::default() };
     params.all("attribute").iter().try_for_each(|filter| add_attribute(&mut terms, filter.parse()))?;
     terms.cause = params.all("cause").iter().map(|it| it.parse()).collect::<Result<_, _>>().map_err(Failure::bad)?;
     if terms.cause.len() > MAX_CAUSE_VALUES || terms.cause.iter().any(|filter| filter.equal_text().is_none()) {
@@ -63,7 +75,7 @@ pub(crate) async fn are_met_by(terms: &Terms, opened: &Opened) -> Result<bool, U
 
 /// Reads only the entries that may help, and only until every condition is met.
 async fn are_met_by_spans(terms: &Terms, opened: &Opened) -> Result<bool, Unavailable> {
-    let Some(mut seen) = terms.examine_evidence(&opened.evidence) else { return Ok(false) };
+    let Some(mut seen) = terms.examine_evidence(opened.trace, &opened.evidence) else { return Ok(false) };
     // Any entry of the service may show that the service has a key.
     let service =
         terms.service.iter().filter(|_| !terms.attributes.is_empty()).map(|name| Term::Service(name.as_bytes()).hash());
@@ -71,11 +83,14 @@ async fn are_met_by_spans(terms: &Terms, opened: &Opened) -> Result<bool, Unavai
         true => opened.contents_with_any(terms.hashes().into_iter().flatten().chain(service).collect()),
         false => opened.contents(),
     };
-    while !terms.are_surely_met(seen) {
+    let mut all_bytes = 0;
+    while !terms.are_surely_met(&seen) {
         let Some(content) = contents.try_next().await? else {
-            return Ok(terms.conclude(seen));
+            let terms = terms.clone();
+            return Ok(offload(all_bytes, move || terms.conclude(&seen)).await);
         };
         let (terms, bytes) = (terms.clone(), unpacked_bytes(&content));
+        all_bytes += bytes;
         seen = offload(bytes, move || terms.examine(&content, seen)).await;
     }
     Ok(true)

@@ -20,9 +20,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::conditions::are_met_by;
-use super::{Bounds, Key, MAX_LIMIT, Page, Results, Terms};
+use super::{Bounds, Describe, Key, Listing, MAX_LIMIT, Page, Results, Terms, matching};
 use crate::head::Summary;
-use crate::reader::Opened;
 use crate::{Api, Revision, Unavailable};
 
 /// A search waits this long for the coordinators.
@@ -62,10 +61,6 @@ impl Listed {
     }
 }
 
-fn keyed(opened: &Opened) -> (Key, Summary) {
-    (Key::of(opened.trace, &opened.searched_outline()), Summary::of(opened))
-}
-
 /// What the coordinators have found.
 #[derive(Default)]
 struct Gathered {
@@ -82,19 +77,26 @@ impl Api {
         bounds: &Bounds,
         terms: &Terms,
         mut page: Page,
-        limit: usize,
-        wants_drafts: bool,
-    ) -> Result<(Results<Summary>, bool), Unavailable> {
+        listing @ Listing { limit, spans: shown_spans, wants_drafts }: Listing,
+    ) -> Result<(Results<(Key, Summary)>, bool), Unavailable> {
         let mut listed = page.drafts.get_or_insert_default().clone();
         let (below, followed) = (page.below, listed.followed.clone());
-        let search =
-            DraftSearch { bounds: bounds.clone(), terms: terms.clone(), below, followed, limit: limit + MOST_FOLLOWED };
+        let search = DraftSearch {
+            bounds: bounds.clone(),
+            terms: terms.clone(),
+            below,
+            followed,
+            limit: limit + MOST_FOLLOWED,
+            shown_spans,
+        };
+        let keyed = listing.describer(terms);
         let drafts = if wants_drafts { self.gather(search).await } else { Gathered::default() };
-        let moved = tokio::time::timeout(PATIENCE, self.moved_up(bounds, terms, below, &mut listed.followed)).await;
+        let moved =
+            tokio::time::timeout(PATIENCE, self.moved_up((bounds, terms), below, &mut listed.followed, &keyed)).await;
         let moved = moved.ok().and_then(Result::ok);
         let is_partial = drafts.is_partial || listed.has_lost_track || moved.is_none();
         let Results { found: stored, next, searched_back_to_unix_ns, unreachable, maybe_lost, through } =
-            self.search(bounds, terms, page.clone(), limit, keyed).await?;
+            self.search_and(bounds, terms, page.clone(), limit, keyed).await?;
 
         let (mut floor, mut seen) = (drafts.floor.max(next.and_then(|next| next.below)), HashSet::default());
         let is_new =
@@ -111,17 +113,16 @@ impl Api {
             floor.map(|floor| Page { below: Some(floor), through: through.clone(), drafts: Some(listed), ..page });
         let searched_back_to_unix_ns =
             searched_back_to_unix_ns.and(floor).filter(|_| found.len() < limit).map(|floor| floor.unix_ns);
-        let found = found.into_iter().map(|(_, summary)| summary).collect();
         Ok((Results { found, next, searched_back_to_unix_ns, unreachable, maybe_lost, through }, is_partial))
     }
 
     /// The followed traces that have been stored at `below` or above it, and match. Other stored ones are no longer followed.
     async fn moved_up(
         &self,
-        bounds: &Bounds,
-        terms: &Terms,
+        (bounds, terms): (&Bounds, &Terms),
         below: Option<Key>,
         followed: &mut Vec<TraceId>,
+        keyed: &impl Describe<(Key, Summary)>,
     ) -> Result<Vec<(Key, Summary)>, Unavailable> {
         let (reader, traces, mut moved) = (self.reader(), followed.clone(), Vec::new());
         for (&trace, revisions) in traces.iter().zip(reader.revisions(&traces).await) {
@@ -130,7 +131,7 @@ impl Api {
             let opened = reader.open(trace, revisions, number).await?;
             let outline = opened.searched_outline();
             if Some(Key::of(trace, &outline)) >= below && bounds.admit(&outline) && are_met_by(terms, &opened).await? {
-                moved.push(keyed(&opened));
+                moved.push(keyed(opened).await?);
             } else {
                 followed.retain(|&other| other != trace);
             }
@@ -139,7 +140,7 @@ impl Api {
     }
 
     async fn gather(&self, search: DraftSearch) -> Gathered {
-        let question = tagged::encode(&DraftQuestion::Search(search.into()));
+        let question = tagged::encode(&DraftQuestion::from(search));
         let mut answers = self.store.ask_coordinators(question.into(), PATIENCE);
         let (mut gathered, mut found, reader) = (Gathered::default(), Vec::new(), self.reader());
         let mut has_asked = false;
@@ -149,7 +150,8 @@ impl Api {
             gathered.is_partial |= matches.as_ref().is_none_or(|it| it.ran_out_of_time);
             let matches = matches.unwrap_or_default();
             gathered.floor = gathered.floor.max(matches.found.last().filter(|_| matches.has_more).map(|&(key, _)| key));
-            found.extend(matches.found);
+            let mut matched = matches.matched.into_iter();
+            found.extend(matches.found.into_iter().map(|(key, evidence)| (key, (evidence, matched.next()))));
         }
         gathered.is_partial |= !has_asked;
         found.sort_unstable_by_key(|&(key, _)| Reverse(key));
@@ -157,8 +159,11 @@ impl Api {
         let traces: Vec<TraceId> = found.iter().map(|(key, _)| key.trace).collect();
         let mut revisions = tokio::time::timeout(PATIENCE, reader.revisions(&traces)).await.into_iter().flatten();
         found.retain(|_| !matches!(revisions.next(), Some(Ok(stored)) if !stored.is_empty()));
-        let summary =
-            |(key, evidence): (Key, _)| (key, Summary::of(&reader.open_draft(key.trace, evidence, Vec::new())));
+        let summary = |(key, (evidence, matched)): (Key, (_, Option<_>))| {
+            let mut summary = Summary::of(&reader.open_draft(key.trace, evidence, Vec::new()));
+            summary.matched = matched.map(matching::to_json);
+            (key, summary)
+        };
         Gathered { found: found.into_iter().map(summary).collect(), ..gathered }
     }
 }

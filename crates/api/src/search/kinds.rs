@@ -11,11 +11,10 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use serde_json::{Value, json};
 
-use super::conditions::{take_bounds, take_terms};
 use super::shard::{self, Question};
 use super::tally::{Tallies, Tally};
 use super::timeline::Timeline;
-use super::{Bounds, READING_TIME, READS_AT_ONCE, Terms, Unreachable, limit};
+use super::{Bounds, READING_TIME, READS_AT_ONCE, Terms, Unreachable, conditions, limit};
 use crate::error::Failure;
 use crate::json::time_ns;
 use crate::params::Params;
@@ -23,7 +22,7 @@ use crate::reader::Reader;
 use crate::{Api, Stored};
 
 pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
-    let (bounds, terms, limit) = (take_bounds(&mut params)?, take_terms(&mut params)?, limit(&mut params)?);
+    let ((bounds, terms), limit) = (conditions::take(&mut params)?, limit(&mut params)?);
     params.finish()?;
     api.with_asides((&bounds, &terms), true, count(&api, &bounds, &terms, limit)).await.map(Json)
 }

@@ -14,6 +14,7 @@ mod drafts;
 mod index;
 mod indexer;
 mod kinds;
+pub(crate) mod matching;
 mod outdated;
 mod ruled;
 mod run;
@@ -73,6 +74,20 @@ pub(crate) struct Page {
     now_unix_ns: u64,
     /// Set once a page has been asked for with drafts.
     drafts: Option<drafts::Listed>,
+    #[serde(skip)]
+    order: Order,
+    /// Set in a search for the longest traces, if a shard had no time to scan those from before this time.
+    #[serde(skip)]
+    scanned_back_to_unix_ns: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+enum Order {
+    #[default]
+    #[serde(rename = "time")]
+    Newest,
+    #[serde(rename = "duration")]
+    Longest,
 }
 
 impl Page {
@@ -125,31 +140,61 @@ fn limit(params: &mut Params) -> Result<usize, Failure> {
 
 pub(crate) async fn search(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
     let page = params.take("page", "the next of an earlier answer", Page::parse)?;
-    let page = page.unwrap_or(Page { now_unix_ns: params.now_unix_ns, ..Page::default() });
+    let mut page = page.unwrap_or(Page { now_unix_ns: params.now_unix_ns, ..Page::default() });
     params.now_unix_ns = page.now_unix_ns;
-    let (bounds, terms, limit) =
-        (conditions::take_bounds(&mut params)?, conditions::take_terms(&mut params)?, limit(&mut params)?);
-    let wants_drafts = crate::drafts::is_wanted(&mut params)? && terms.cause.is_empty();
+    let ((bounds, terms), limit) = (conditions::take(&mut params)?, limit(&mut params)?);
+    page.order = params.variant("sort", "time or duration")?.unwrap_or_default();
+    page.drafts.take_if(|_| page.order == Order::Longest);
+    let wants_drafts = crate::drafts::is_wanted(&mut params)? && terms.cause.is_empty() && page.order == Order::Newest;
+    let listing = Listing { limit, spans: matching::take_count(&mut params, "spans")?, wants_drafts };
     params.finish()?;
     let is_first_page = page.below.is_none();
-    let answer = list(&api, (&bounds, &terms), page, limit, wants_drafts);
+    let answer = list(&api, (&bounds, &terms), page, listing);
     api.with_asides((&bounds, &terms), is_first_page, answer).await.map(Json)
 }
 
-async fn list(
-    api: &Api,
-    (bounds, terms): (&Bounds, &Terms),
-    page: Page,
+/// What one page lists.
+#[derive(Clone, Copy)]
+struct Listing {
     limit: usize,
+    /// Of each trace's spans that match the query.
+    spans: usize,
     wants_drafts: bool,
-) -> Result<Value, Failure> {
-    let (results, unsearched_drafts) = match wants_drafts || page.drafts.is_some() {
-        true => api.search_with_drafts(bounds, terms, page, limit, wants_drafts).await?,
-        false => (api.search(bounds, terms, page, limit, Summary::of).await?, false),
+}
+
+impl Listing {
+    /// Gives a trace's key and its summary.
+    fn describer(self, terms: &Terms) -> impl Describe<(Key, Summary)> + use<> {
+        let query = terms.query.clone();
+        move |opened: Opened| {
+            let (query, key) = (query.clone(), Key::of(opened.trace, &opened.searched_outline()));
+            async move { Ok((key, opened.listed(query.as_ref(), self.spans).await?)) }
+        }
+    }
+}
+
+/// Makes a result of a trace that matches.
+pub(crate) trait Describe<T>: Fn(Opened) -> Self::Reading + Clone + Send + Sync + 'static {
+    type Reading: Future<Output = Result<T, Unavailable>> + Send;
+}
+
+impl<T, R, F> Describe<T> for F
+where
+    R: Future<Output = Result<T, Unavailable>> + Send,
+    F: Fn(Opened) -> R + Clone + Send + Sync + 'static,
+{
+    type Reading = R;
+}
+
+async fn list(api: &Api, (bounds, terms): (&Bounds, &Terms), page: Page, listing: Listing) -> Result<Value, Failure> {
+    let (results, unsearched_drafts) = match listing.wants_drafts || page.drafts.is_some() {
+        true => api.search_with_drafts(bounds, terms, page, listing).await?,
+        false => (api.search_and(bounds, terms, page, listing.limit, listing.describer(terms)).await?, false),
     };
+    let traces = Vec::from_iter(results.found.iter().map(|(_, summary)| summary));
     let next = results.next.as_ref().map(Page::token);
     Ok(json!({
-        "traces": results.found, "next": next, "searched_back_to": results.searched_back_to_unix_ns.map(time_ns),
+        "traces": traces, "next": next, "searched_back_to": results.searched_back_to_unix_ns.map(time_ns),
         "unreachable_shards": results.unreachable.to_json(), "maybe_lost_shards": results.maybe_lost,
         "unsearched_drafts": unsearched_drafts,
     }))
@@ -161,9 +206,21 @@ impl Api {
         &self,
         bounds: &Bounds,
         terms: &Terms,
-        mut page: Page,
+        page: Page,
         limit: usize,
         keep: fn(&Opened) -> T,
+    ) -> Result<Results<T>, Unavailable> {
+        self.search_and(bounds, terms, page, limit, move |opened: Opened| std::future::ready(Ok(keep(&opened)))).await
+    }
+
+    /// As [`Self::search`], where describing a trace may read more of it.
+    pub(crate) async fn search_and<T: Send + 'static>(
+        &self,
+        bounds: &Bounds,
+        terms: &Terms,
+        mut page: Page,
+        limit: usize,
+        describe: impl Describe<T>,
     ) -> Result<Results<T>, Unavailable> {
         let admission = self.scheduler.admit().await?;
         let (deadline, reader, shards) = (admission.deadline, self.reader(), self.store.shards());
@@ -197,11 +254,11 @@ impl Api {
                 let confirm = |(candidate, revisions): (Candidate, Result<Vec<Revision>, Unavailable>)| {
                     let (reader, terms, scheduler) = (reader.clone(), terms.clone(), self.scheduler.clone());
                     let (through, wanted) = (page.through[&candidate.key.trace.shard(shards)], bounds.judgement());
-                    ahead(async move {
-                        let examined =
-                            scheduler.read(confirm(&reader, &terms, wanted, candidate, revisions?, through)).await?;
-                        Ok(examined.map(|opened| keep(&opened)))
-                    })
+                    let describe = describe.clone();
+                    let read = async move {
+                        confirm(&reader, &terms, wanted, candidate, revisions?, through).await?.then(describe).await
+                    };
+                    ahead(async move { scheduler.read(read).await })
                 };
                 let lookups = stream::once(reader.revisions(&traces))
                     .flat_map(|revisions| stream::iter(batch.iter().copied().zip(revisions)));
@@ -234,7 +291,10 @@ impl Api {
             }
         };
         let unreachable = if found.is_empty() { unreachable.unless_all(shards)? } else { unreachable };
-        let searched_back_to_unix_ns = page.below.filter(|_| more && found.len() < limit).map(|below| below.unix_ns);
+        let searched_back_to_unix_ns = match page.order {
+            Order::Newest => page.below.filter(|_| more && found.len() < limit).map(|below| below.unix_ns),
+            Order::Longest => page.scanned_back_to_unix_ns,
+        };
         let through = page.through.clone();
         Ok(Results { found, next: more.then_some(page), searched_back_to_unix_ns, unreachable, maybe_lost, through })
     }
@@ -252,7 +312,7 @@ impl Api {
         let shards: Vec<u32> = (0..self.store.shards()).filter(|shard| !unreachable.0.contains_key(shard)).collect();
         let ask = |&shard: &u32| {
             let seek = Seek { below: page.below, through: page.through.get(&shard).copied(), ..seek.clone() };
-            shard::ask::<Candidates>(&*self.store, shard, Question::Seek(seek), deadline)
+            shard::ask::<Candidates>(&*self.store, shard, Question::seek(seek, page.order), deadline)
         };
         let answers = join_all(shards.iter().map(ask)).await;
         let (mut candidates, mut floor, mut silent) = (Vec::new(), None, Vec::new());
@@ -262,6 +322,7 @@ impl Api {
                     page.through.insert(shard, answer.through);
                     maybe_lost.extend(answer.maybe_lost.then_some(shard));
                     floor = floor.max(answer.floor);
+                    page.scanned_back_to_unix_ns = page.scanned_back_to_unix_ns.max(answer.scanned_back_to_unix_ns);
                     candidates.extend(answer.found);
                 }
                 Err(error) if error == shard::silent() => silent.push(shard),
@@ -292,6 +353,17 @@ impl<T> Examined<T> {
             Self::Differs => Examined::Differs,
             Self::Lost => Examined::Lost,
         }
+    }
+
+    async fn then<U, F>(self, describe: impl FnOnce(T) -> F) -> Result<Examined<U>, Unavailable>
+    where
+        F: Future<Output = Result<U, Unavailable>>,
+    {
+        Ok(match self {
+            Self::Matches(opened) => Examined::Matches(describe(opened).await?),
+            Self::Differs => Examined::Differs,
+            Self::Lost => Examined::Lost,
+        })
     }
 }
 

@@ -28,7 +28,7 @@ impl View {
     pub(super) fn admits(&self, bounds: &Bounds, row: &Row) -> Admitted {
         let (wanted, own) = (bounds.judgement(), &row.outline);
         let sure = |outline: &Outline| if wanted.admit(outline) { Admitted::Yes } else { Admitted::No };
-        if !bounds.admit_unjudged(own) {
+        if !bounds.admit_unjudged(own) || bounds.trace.is_some_and(|trace| trace != row.trace) {
             return Admitted::No;
         }
         let may_differ =

@@ -11,12 +11,14 @@ use backtrail_model::version::Since;
 use backtrail_pack::CLOCK_SLACK_NS;
 use backtrail_query::Key;
 use backtrail_query::Terms;
+use backtrail_query::traceql::Query;
 use backtrail_query::{Bounds, Hashes, all_of};
 use backtrail_wire::tagged;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::Order;
 use super::index::{Index, View, failed};
 use super::ruled::Admitted;
 use super::scheduler::{Allowance, Scheduler};
@@ -61,14 +63,26 @@ pub(super) enum Question {
     /// A tally with [`Terms::cause`]. A node that would skip that field fails on this variant, and so never counts too many.
     #[serde(serialize_with = "Since::<11>::variant")]
     TallyByCause((Bounds, Terms)),
+    /// Likewise for [`Terms::query`].
+    #[serde(serialize_with = "Since::<12>::variant")]
+    TallyByQuery((Bounds, Terms)),
+    /// As `Seek`, with durations in the keys.
+    #[serde(serialize_with = "Since::<12>::variant")]
+    SeekLongest(Seek),
 }
 
 impl Question {
     pub fn tally(bounds: &Bounds, terms: &Terms) -> Self {
-        match terms.cause.is_empty() {
-            true => Self::Tally(bounds.clone(), terms.clone()),
-            false => Self::TallyByCause((bounds.clone(), terms.clone())),
+        let search = (bounds.clone(), terms.clone());
+        match (&terms.query, terms.cause.is_empty()) {
+            (Some(_), _) => Self::TallyByQuery(search),
+            (None, false) => Self::TallyByCause(search),
+            (None, true) => Self::Tally(search.0, search.1),
         }
+    }
+
+    pub fn seek(seek: Seek, order: Order) -> Self {
+        if order == Order::Longest { Self::SeekLongest(seek) } else { Self::Seek(seek) }
     }
 }
 
@@ -81,6 +95,9 @@ pub(super) struct Candidates {
     pub through: u64,
     /// See [`View::may_have_lost`].
     pub maybe_lost: bool,
+    /// Set for the longest traces, if time ran out: those from before this time were not compared.
+    #[serde(default, with = "Since::<12>")]
+    pub scanned_back_to_unix_ns: Option<u64>,
 }
 
 fn encode(message: &impl Serialize) -> Bytes {
@@ -121,8 +138,16 @@ impl Index {
         let (time_left, question) = decode(question)?;
         let allowance = Allowance::new(scheduler, time_left);
         match question {
-            Question::Seek(seek) => Ok(encode(&self.scan(shard, move |view| view.seek(&seek, &allowance)).await?)),
-            Question::Tally(bounds, terms) | Question::TallyByCause((bounds, terms)) => {
+            Question::Seek(seek) => {
+                Ok(encode(&self.scan(shard, move |view| view.seek(&seek, Order::Newest, &allowance)).await?))
+            }
+            Question::SeekLongest(seek) => {
+                Ok(encode(&self.scan(shard, move |view| view.seek(&seek, Order::Longest, &allowance)).await?))
+            }
+            Question::Tally(bounds, terms)
+            | Question::TallyByCause((bounds, terms))
+            | Question::TallyByQuery((bounds, terms)) => {
+                terms.query.iter().try_for_each(Query::check).map_err(|error| Unavailable(error.to_string()))?;
                 let census = self
                     .scan(shard, {
                         let terms = terms.clone();
@@ -176,6 +201,7 @@ impl Row {
 struct Best<'a> {
     view: &'a View,
     seek: &'a Seek,
+    order: Order,
     heap: BinaryHeap<Reverse<Candidate>>,
     /// The greatest key that was pushed out.
     dropped: Option<Key>,
@@ -184,7 +210,10 @@ struct Best<'a> {
 impl Best<'_> {
     #[inline]
     fn offer(&mut self, row: Row, met: u32) {
-        let candidate = row.candidate();
+        let mut candidate = row.candidate();
+        if self.order == Order::Longest {
+            candidate.key.unix_ns = row.outline.duration_ns;
+        }
         if met == all_of(self.seek.hashes.len())
             && self.dropped <= Some(candidate.key)
             && self.view.admits(&self.seek.bounds, &row) != Admitted::No
@@ -222,22 +251,25 @@ impl View {
         !void.is_empty() && (void.contains(&row.position) || void.contains(&row.oldest_position))
     }
 
-    fn seek(&self, seek: &Seek, allowance: &Allowance) -> Result<Candidates, Unreadable> {
-        let mut best = Best { view: self, seek, heap: BinaryHeap::new(), dropped: None };
+    fn seek(&self, seek: &Seek, order: Order, allowance: &Allowance) -> Result<Candidates, Unreadable> {
+        let mut best = Best { view: self, seek, order, heap: BinaryHeap::new(), dropped: None };
         self.draft.scan(&seek.hashes, |row, met| best.offer(row, met));
 
-        let ceiling = seek.below.map_or(u64::MAX, |below| below.unix_ns);
+        let ceiling = seek.below.filter(|_| order == Order::Newest).map_or(u64::MAX, |below| below.unix_ns);
         let segments = self.overlapping(&seek.bounds);
         let mut segments: Vec<_> =
             segments.filter_map(|segment| Some((segment.newest_up_to(ceiling)?, segment))).collect();
         segments.sort_unstable_by_key(|&(newest, _)| Reverse(newest));
-        let (mut buffers, mut unscanned) = (Default::default(), None);
+        let (mut buffers, mut unscanned, mut scanned_back_to_unix_ns) = (Default::default(), None, None);
         let conditions = [seek.hashes.clone(), self.unruled(&seek.bounds).hashes()].concat();
         let mut skipper = Skipper::new(&self.runs, &conditions, allowance);
         for (newest, segment) in segments {
             // Until the scan has passed the ceiling it has nothing to show, and so it may use all the time.
             let stop = if newest.saturating_add(1) < ceiling { allowance.scan_until } else { allowance.deadline };
-            if best.dropped.is_some_and(|dropped| newest < dropped.unix_ns) {
+            if order == Order::Newest && best.dropped.is_some_and(|dropped| newest < dropped.unix_ns) {
+                break;
+            } else if order == Order::Longest && Instant::now() > stop {
+                scanned_back_to_unix_ns = Some(newest.saturating_add(1));
                 break;
             } else if Instant::now() > stop {
                 let reached = Key { unix_ns: newest.saturating_add(1), trace: TraceId::default() };
@@ -256,7 +288,7 @@ impl View {
         let floor = best.dropped.and(least).max(unscanned);
         found.retain(|candidate| Some(candidate.key) >= floor);
         let through = seek.through.unwrap_or(self.draft.through);
-        Ok(Candidates { found, floor, through, maybe_lost: self.may_have_lost(&seek.bounds) })
+        Ok(Candidates { found, floor, through, maybe_lost: self.may_have_lost(&seek.bounds), scanned_back_to_unix_ns })
     }
 }
 

@@ -279,7 +279,7 @@ impl Store for Memory {
             DraftQuestion::Read(trace) => pack_draft(seals.iter().find(|it| it.trace == trace), &mut Packer::default()),
             DraftQuestion::Inquiry(_) => unreachable!(),
             // It has no time, and so examines only the first few hundred.
-            DraftQuestion::Search(search) => {
+            DraftQuestion::Search(search) | DraftQuestion::Query(search) => {
                 Drafts::new(seals.into_iter().map(Arc::new).collect()).search(&search, Instant::now())
             }
         };

@@ -42,6 +42,12 @@ import { setNow } from "./now.js";
  * @property {string} kind
  * @property {Cause} cause
  * @property {Site & {duration_ns: number, least_ns?: number} | null} longest_wait
+ * @property {{count: number, spans: MatchedSpan[]}} [matched] in a search with a query
+ */
+
+/**
+ * @typedef {{span_id: string | null, name: string, service: string, host: string, duration_ns: number,
+ *   fields: Record<string, unknown>}} MatchedSpan
  */
 
 /**
@@ -59,7 +65,10 @@ import { setNow } from "./now.js";
  * @typedef {{unreachable_shards: Unreachable[], maybe_lost_shards: number[], expired_before: string | null,
  *   undecided: {count: number, exact: boolean} | null}} Shortfall
  */
-/** @typedef {Shortfall & {traces: Summary[], next: string | null, unsearched_drafts: boolean}} Found */
+/**
+ * @typedef {Shortfall & {traces: Summary[], next: string | null, searched_back_to: string | null,
+ *   unsearched_drafts: boolean}} Found
+ */
 
 /**
  * @typedef {{kind: string, class: string, service: string, operation: string, error: string, count: number,

@@ -22,6 +22,7 @@ const FIELDS = [
   ["rule", "Rule", "any"],
   ["verdict", "Verdict", ["complete", "partial", "unverified"]],
   ["doubt", "Doubt", ["near", "remote"]],
+  ["q", "TraceQL", '{ resource.service.name = "quote" } > { resource.service.name = "rates" && duration > 1s }'],
 ];
 
 /** @param {string[][]} filters */

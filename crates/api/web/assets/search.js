@@ -8,6 +8,7 @@ import { address, filterForm } from "./filters.js";
 import { clock, count, duration } from "./format.js";
 import { keepPanel } from "./keep.js";
 import { keepFresh, whileInUse } from "./live.js";
+import { matchedSpans } from "./matched.js";
 import { now } from "./now.js";
 import { durationPlot } from "./plot.js";
 import { parseRange, withDates } from "./range.js";
@@ -96,6 +97,7 @@ async function panels(query, width, linkWith, paging, breakdown) {
   const filters = new URLSearchParams([...query].filter(([, value]) => value));
   filters.set("start", new Date(from).toJSON());
   filters.delete("end");
+  filters.delete("sort");
   if (end < Infinity) filters.set("end", new Date(end).toJSON());
   /** @param {number} start @param {number} end */
   const narrow = (start, end) =>
@@ -108,8 +110,11 @@ async function panels(query, width, linkWith, paging, breakdown) {
         () => undefined,
       )
     : Promise.resolve(undefined);
-  const [found, causes, latency, rates] = await Promise.all([
+  const sort = query.get("sort") || "time";
+  const listed = new URLSearchParams([...filters, ["sort", sort]]);
+  const [found, longest, causes, latency, rates] = await Promise.all([
     search(filters, { limit: String(NEWEST), draft: "true" }),
+    sort !== "time" && search(listed, { limit: String(ROWS) }),
     counting.then((kinds) => causesPanel(kinds, to, linkWith)).catch(warning),
     newsPanel(filters, from, to),
     kind.then((cause) => ratesPanel(filters, cause?.service, width, narrow)).catch(warning),
@@ -156,7 +161,7 @@ async function panels(query, width, linkWith, paging, breakdown) {
     latency,
     rates,
     plotted.length > 0 && panel("Duration over time", legend, durationPlot(width, plotted, range, narrow)),
-    await listPanel(filters, found, paging.left?.rows ?? ROWS, (rows) =>
+    await listPanel(listed, longest || found, linkWith, paging.left?.rows ?? ROWS, (rows) =>
       paging.hold({ rows, range: [from, listedUntil] }),
     ),
   ];
@@ -234,10 +239,12 @@ async function sampleEarlier(filters, from, to, passes = 2) {
 /**
  * @param {URLSearchParams} filters
  * @param {Found} found
+ * @param {(changes: Record<string, string>) => string} linkWith
  * @param {number} firstRows
  * @param {(rows: number) => void} hold
  */
-async function listPanel(filters, found, firstRows, hold) {
+async function listPanel(filters, found, linkWith, firstRows, hold) {
+  const isByDuration = filters.get("sort") === "duration";
   const body = h("div", { class: "newest" });
   let { traces, next, unreachable_shards: shards } = found;
   /** @param {number} rows */
@@ -246,7 +253,7 @@ async function listPanel(filters, found, firstRows, hold) {
       const page = await search(filters, { limit: String(NEWEST), draft: "true", page: next });
       [traces, next, shards] = [traces.concat(page.traces), page.next, shards.concat(page.unreachable_shards)];
     }
-    const older = button("Older", async () => {
+    const older = button(isByDuration ? "Shorter" : "Older", async () => {
       hold(rows + ROWS);
       // A second click before the page has come would add that page twice.
       older.disabled = true;
@@ -254,16 +261,22 @@ async function listPanel(filters, found, firstRows, hold) {
       older.disabled = false;
     });
     const headings = ["Time (UTC)", "Class", "Request", "Cause", "#Took", "#Spans", "#Hosts", "Verdict", "Trace"];
+    if (filters.has("q")) headings.splice(3, 0, "Matching spans");
     fill(body, [
       shardWarning({ ...found, unreachable_shards: shards }),
       draftsNote(found),
       table(headings, traces.slice(0, rows).map(row)),
       next && traces.length < rows && note("Time ran out before the search had looked at every trace."),
+      isByDuration &&
+        found.searched_back_to &&
+        warning(`Time ran out, so traces from before ${clock(found.searched_back_to)} were not compared.`),
       (next || rows < traces.length) && older,
     ]);
   };
   await show(firstRows);
-  return panel("Newest traces", "", body);
+  const other = isByDuration ? ["", "newest first"] : ["duration", "longest first"];
+  const reorder = h("a", { href: linkWith({ sort: other[0] }) }, other[1]);
+  return panel(isByDuration ? "Longest traces" : "Newest traces", reorder, body);
 }
 
 /** @param {Found} found */
@@ -290,6 +303,7 @@ function row(trace) {
     ),
     badge(trace.class),
     h("a", { href }, h("b", {}, trace.service), ` ${trace.operation}`, !trace.service && "unknown"),
+    ...(trace.matched ? [matchedSpans(trace)] : []),
     causeLink(trace.cause, href),
     duration(trace.duration_ns),
     trace.span_count,

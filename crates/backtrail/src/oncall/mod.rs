@@ -7,6 +7,7 @@ pub mod deleted_nodes;
 mod doubt;
 pub mod inventory;
 mod keep;
+mod matched;
 pub mod rates;
 pub mod remove_host;
 pub mod search;

@@ -8,12 +8,17 @@ use serde::Deserialize;
 
 use super::client::{Client, ClientArgs, print_json};
 use super::doubt::{self, MayLack};
+use super::matched::Matched;
 use super::text::{self, harmless, table};
 
 const MOST_BARS: usize = 24;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Traces with spans that match this query, such as '{ resource.service.name = "rates" && duration > 1s }'
+    #[arg(value_name = "TRACEQL")]
+    query: Option<String>,
+
     /// Traces with a span of this service
     #[arg(long)]
     service: Option<String>,
@@ -70,6 +75,14 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 20)]
     limit: usize,
 
+    /// List the newest traces first (time), or the longest (duration)
+    #[arg(long, value_parser = ["time", "duration"], conflicts_with_all = ["kinds", "by", "distinctive"])]
+    sort: Option<String>,
+
+    /// How many of each trace's matching spans to show, longest first [default: 3]
+    #[arg(long, value_name = "N", requires = "query", conflicts_with_all = ["kinds", "by", "distinctive"])]
+    spans: Option<usize>,
+
     /// Go on from where an earlier search stopped
     #[arg(long, value_name = "NEXT", conflicts_with = "kinds", allow_hyphen_values = true)]
     page: Option<String>,
@@ -114,6 +127,7 @@ pub struct Summary {
     time: String,
     pub response_ns: Option<u64>,
     pub longest_wait: Option<Wait>,
+    matched: Option<Matched>,
 }
 
 pub fn draft() -> (&'static str, String) {
@@ -230,6 +244,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let has_range = start.is_some() || end.is_some();
     let is_breakdown = args.by.is_some() || args.distinctive;
     let filters = [
+        ("q", args.query),
+        ("sort", args.sort),
+        ("spans", args.spans.map(|spans| spans.to_string())),
         ("service", args.service),
         ("operation", args.operation),
         ("host", args.host),
@@ -319,10 +336,11 @@ impl Found {
                 trace.cause.describe(),
             ]
         };
-        table(
-            ["TRACE", "TIME (UTC)", "TOOK", "CLASS", "VERDICT", "REV", "REQUEST", "CAUSE"],
-            self.traces.iter().map(row),
-        )
+        let headings = ["TRACE", "TIME (UTC)", "TOOK", "CLASS", "VERDICT", "REV", "REQUEST", "CAUSE"];
+        let under = [None].into_iter().chain(self.traces.iter().map(|trace| trace.matched.as_ref()));
+        let with_spans =
+            |(line, matched): (&str, Option<_>)| line.to_owned() + &matched.map(Matched::lines).unwrap_or_default();
+        table(headings, self.traces.iter().map(row)).split_inclusive('\n').zip(under).map(with_spans).collect()
     }
 
     fn kinds_table(&self) -> String {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use backtrail_model::Source;
 use backtrail_model::proto::read_varint;
 use backtrail_span::take_sized;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::echoes::{self, Spans};
 use super::heads::{Context, Head};
@@ -96,6 +97,11 @@ impl Listing {
             Some(Arc::new(section::take(self.format, &bytes).ok()?.0))
         };
         source.get_or_init(read).as_ref()
+    }
+
+    pub fn source_hash(&self, number: u32) -> Option<u64> {
+        let pattern = &self.text[self.patterns.get(self.sources.get(number as usize)?.0)?.clone()];
+        Some(xxh3_64_with_seed(&self.text[self.names[number as usize].clone()], xxh3_64(pattern)))
     }
 
     /// Passes on an entry's groups, appends its heads, and returns its echoes.

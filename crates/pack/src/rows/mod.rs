@@ -22,12 +22,14 @@
 //! where a statement is cut all store that statement once.
 
 mod layout;
+mod probe;
 mod read;
 mod strings;
 mod table;
 mod write;
 
 pub use layout::{Field, Kind, Layout};
+pub use probe::Plans;
 pub use read::read;
 pub use table::{Table, TermsGiven};
 pub use write::RowWriter;

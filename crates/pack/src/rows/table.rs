@@ -100,7 +100,20 @@ impl Table {
         (&self.text[cell.start as usize..][..cell.len as usize], digits.expect("the cell was checked as it was read"))
     }
 
-    fn definition(&self, span: Span) -> (Definition, &Layout) {
+    /// A cell's content in one piece.
+    #[inline(always)]
+    pub(super) fn whole<'a>(&'a self, cell: Cell, scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        let (content, digits) = self.content(cell);
+        if cell.header == 0 {
+            return content;
+        }
+        scratch.clear();
+        scratch.extend_from_slice(content);
+        digits.append_to(scratch);
+        scratch
+    }
+
+    pub(super) fn definition(&self, span: Span) -> (Definition, &Layout) {
         let definition = self.templates[span.template as usize];
         (definition, &self.layouts[definition.layout as usize])
     }
@@ -129,7 +142,7 @@ impl Table {
         })
     }
 
-    fn append_span(&self, span: Span, out: &mut Vec<u8>) {
+    pub(super) fn append_span(&self, span: Span, out: &mut Vec<u8>) {
         let (definition, layout) = self.definition(span);
         let mut next_cells = [definition.first_cell, span.first_cell];
         let content = |place: usize| {
@@ -160,14 +173,7 @@ impl Table {
             };
             let (definition, layout) = self.definition(span);
             let mut give = |(&field, &cell): (&Field, &Cell)| {
-                let (mut content, digits) = self.content(cell);
-                if cell.header != 0 {
-                    scratch.clear();
-                    scratch.extend(content.iter().copied());
-                    digits.append_to(scratch);
-                    content = scratch;
-                }
-                layout.terms(field, content, service, each);
+                layout.terms(field, self.whole(cell, scratch), service, each);
             };
             // A name's terms depend on the service too.
             if by_template[span.template as usize].replace(service) != Some(service) {

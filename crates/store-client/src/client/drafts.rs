@@ -57,7 +57,9 @@ impl StoreClient {
                         let asker = || Asker { peer: peer.clone(), client, number };
                         let is_taken = match tagged::decode(&question) {
                             Ok(DraftQuestion::Read(trace)) => to_reader.try_send((asker(), trace)).is_ok(),
-                            Ok(DraftQuestion::Search(search)) => to_searcher.try_send((asker(), search)).is_ok(),
+                            Ok(DraftQuestion::Search(search) | DraftQuestion::Query(search)) => {
+                                to_searcher.try_send((asker(), search)).is_ok()
+                            }
                             Ok(DraftQuestion::Inquiry(inquiry)) => {
                                 let (own, asker, answer) = (shared.clone(), asker(), inquirer(*inquiry));
                                 shared.spawn(async move { own.answer_with(asker, answer.await) });

@@ -20,8 +20,7 @@ use serde_json::{Value, json};
 pub(super) use values::cause_has;
 use values::{Held, Place, Values};
 
-use super::conditions::{take_bounds, take_terms};
-use super::{Bounds, Terms, limit};
+use super::{Bounds, Terms, conditions, limit};
 use crate::error::Failure;
 use crate::json::time_ns;
 use crate::params::Params;
@@ -47,7 +46,7 @@ fn reading_until(deadline: Instant) -> Instant {
 }
 
 pub(crate) async fn breakdown(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
-    let (bounds, terms, limit) = (take_bounds(&mut params)?, take_terms(&mut params)?, limit(&mut params)?);
+    let ((bounds, terms), limit) = (conditions::take(&mut params)?, limit(&mut params)?);
     let by = params.text("by")?;
     params.finish()?;
     api.with_asides((&bounds, &terms), true, describe(&api, (&bounds, &terms), by, limit)).await.map(Json)

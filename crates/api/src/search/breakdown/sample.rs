@@ -139,13 +139,8 @@ impl Api {
         };
         let read = |(candidate, revisions): (Candidate, Result<_, Unavailable>)| {
             let (reader, terms, describe) = (reader.clone(), terms.clone(), describe.clone());
-            let work = async move {
-                Ok::<_, Unavailable>(match examine(&reader, &terms, wanted, candidate, revisions?).await? {
-                    Examined::Matches(opened) => Examined::Matches(describe(opened).await?),
-                    Examined::Differs => Examined::Differs,
-                    Examined::Lost => Examined::Lost,
-                })
-            };
+            let work =
+                async move { examine(&reader, &terms, wanted, candidate, revisions?).await?.then(describe).await };
             let scheduler = self.scheduler.clone();
             ahead(async move { (candidate.key.trace, scheduler.read(work).await) })
         };

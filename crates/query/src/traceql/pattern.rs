@@ -1,0 +1,63 @@
+//! Regular expressions. One must match a whole value, and takes time in proportion to that value's length.
+
+use regex_automata::meta::Regex;
+use regex_syntax::ParserBuilder;
+use regex_syntax::hir::literal::Extractor;
+use regex_syntax::hir::{Hir, Look};
+
+const MOST_COMPILED_BYTES: usize = 128 << 10;
+/// For each thread that uses the pattern.
+const CACHE_BYTES: usize = 512 << 10;
+const MOST_NESTING: u32 = 32;
+/// Each costs the index a lookup.
+const MOST_LITERALS: usize = 32;
+
+#[derive(Clone, Debug)]
+pub struct Pattern {
+    regex: Regex,
+    /// All the values that match, if they are few.
+    pub literals: Option<Vec<Vec<u8>>>,
+}
+
+impl Pattern {
+    pub fn new(pattern: &str) -> Result<Self, String> {
+        let mut parser = ParserBuilder::new().nest_limit(MOST_NESTING).dot_matches_new_line(true).build();
+        let body = parser.parse(&with_ascii_classes(pattern)).map_err(|error| match error {
+            regex_syntax::Error::Parse(error) => format!("the pattern is wrong: {}", error.kind()),
+            regex_syntax::Error::Translate(error) => format!("the pattern is wrong: {}", error.kind()),
+            _ => "the pattern is wrong".into(),
+        })?;
+        let found = Extractor::new().limit_total(MOST_LITERALS).extract(&body);
+        let literals = found.literals().filter(|_| found.is_exact());
+        let literals = literals.map(|all| all.iter().map(|literal| literal.as_bytes().into()).collect());
+        let limits = Regex::config().nfa_size_limit(Some(MOST_COMPILED_BYTES)).hybrid_cache_capacity(CACHE_BYTES);
+        let whole = Hir::concat(vec![Hir::look(Look::Start), body, Hir::look(Look::End)]);
+        let regex = Regex::builder().configure(limits).build_from_hir(&whole);
+        let too_large = |_| format!("the pattern is too large: it may compile to {} KiB", MOST_COMPILED_BYTES >> 10);
+        Ok(Self { regex: regex.map_err(too_large)?, literals })
+    }
+
+    #[inline]
+    pub fn matches(&self, text: &[u8]) -> bool {
+        self.regex.is_match(text)
+    }
+}
+
+/// TraceQL's patterns are Go's, in which `\d`, `\s`, `\w` and `\b` know only ASCII.
+fn with_ascii_classes(pattern: &str) -> String {
+    let (mut out, mut characters) = (String::new(), pattern.chars());
+    while let Some(next) = characters.next() {
+        match (next == '\\').then(|| characters.next()).flatten() {
+            Some('d') => out += "[0-9]",
+            Some('D') => out += "[^0-9]",
+            Some('s') => out += r"[\t\n\f\r ]",
+            Some('S') => out += r"[^\t\n\f\r ]",
+            Some('w') => out += "[0-9A-Za-z_]",
+            Some('W') => out += "[^0-9A-Za-z_]",
+            Some('b') => out += r"(?-u:\b)",
+            Some('B') => out += r"(?-u:\B)",
+            escaped => out.extend([next].into_iter().chain(escaped)),
+        }
+    }
+    out
+}
