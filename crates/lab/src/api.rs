@@ -42,6 +42,10 @@ impl Gap {
         self.cause.as_deref() == Some("no_counts") && self.detail.contains("has never exported")
     }
 
+    pub fn lacks_answer(&self) -> bool {
+        self.detail.starts_with("did not answer")
+    }
+
     /// Nothing is known to be missing there, and the host could not confirm that.
     pub fn is_doubt(&self) -> bool {
         self.reason == "unverified"

@@ -14,6 +14,8 @@ const MISHAPS: [&str; 3] = ["unreachable", "crashed", "evicted"];
 const MOST_HOSTS_LISTED: usize = 64;
 /// The player gives up on a call to another lab process no sooner than this, which would leave an open edge.
 const LEAST_PATIENCE_MS: u32 = 1000;
+/// A coordinator hears a host until it has been silent this long.
+const SILENCE_MS: u32 = 2_000;
 /// A request that ends this soon after its trigger needs no longer wait for a first export than the trigger does.
 const EXPORT_SLACK_MS: u32 = 400;
 /// The last of so many spans may be read long after their request has ended.
@@ -91,7 +93,12 @@ impl Case<'_> {
     }
 
     /// Whether the visit's records or its host's answer can have missed a seal: it ran on, or a fault held them up.
+    /// A host that was long dead by then is not late, whatever its visit did.
     fn may_be_late(&self, place: usize, cut_ms: u32) -> bool {
+        let harm = self.harm(place);
+        if harm.is_gone() && harm.silent_from_ms.saturating_add(SILENCE_MS) < cut_ms {
+            return false;
+        }
         let pressed_ms = &self.circumstances.pressed_ms;
         let was_pressed = self.began_ms() < pressed_ms.end && pressed_ms.start < cut_ms.saturating_add(DEADLINE_MS);
         self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms)
@@ -112,14 +119,15 @@ impl Case<'_> {
         self.request.deliveries((0..=place).rfind(is_original).unwrap_or_default() as u32)
     }
 
-    fn befell(&self, host: Option<u32>, mishap: &str) -> bool {
+    pub(super) fn befell(&self, host: Option<u32>, mishap: &str) -> bool {
         let harm = host.map_or(Harm::NONE, |host| self.circumstances.harm(host));
         let was_stalled = || host.is_some_and(|host| self.circumstances.stalls.may_silence(host, self.began_ms()));
+        let has_filled = || host.is_none_or(|host| !self.circumstances.unfilled_pools.contains(&host));
         let is_recent = harm.overlaps(self.began_ms(), NEVER);
         match mishap {
             "unreachable" => is_recent && (harm.silent || harm.slow) || was_stalled(),
             "crashed" => is_recent && (harm.application_died || harm.pool_lost),
-            "evicted" => is_recent && harm.ring_lost || self.circumstances.evicts,
+            "evicted" => is_recent && harm.ring_lost || self.circumstances.evicts && has_filled(),
             "joined" => is_recent && harm.outside,
             "no_counts" => harm.stock,
             _ => false,

@@ -1,6 +1,6 @@
 //! What was done to the hosts, which decides the gaps that are true and the spans that may be lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::stalls::Stalls;
@@ -19,6 +19,8 @@ pub struct Harm {
     pub until_ms: u32,
     /// Its agent could not be reached.
     pub silent: bool,
+    /// When the silence began, if the latest harm is one.
+    pub silent_from_ms: u32,
     /// Its agent was slow, and may have answered too late.
     pub slow: bool,
     /// It was not in the roster.
@@ -38,6 +40,7 @@ impl Harm {
         from_ms: NEVER,
         until_ms: 0,
         silent: false,
+        silent_from_ms: NEVER,
         slow: false,
         outside: false,
         stock: false,
@@ -75,6 +78,8 @@ pub struct Circumstances {
     pub pressed_ms: Range<u32>,
     /// Pools are meant to evict flagged requests.
     pub evicts: bool,
+    /// These have evicted nothing all the same.
+    pub unfilled_pools: BTreeSet<u32>,
     /// Triggers may be refused.
     pub refuses: bool,
     /// Applications that die fire for their visits in flight.
@@ -135,6 +140,12 @@ impl Circumstances {
             from_ms: harm.from_ms.min(from_ms),
             until_ms: NEVER,
             silent: harm.silent || new.silent,
+            silent_from_ms: match (new.silent, harm.until_ms) {
+                (true, NEVER) => harm.silent_from_ms.min(from_ms),
+                (true, _) => from_ms,
+                (false, NEVER) => harm.silent_from_ms,
+                (false, _) => NEVER,
+            },
             slow: harm.slow || new.slow,
             outside: harm.outside || new.outside,
             stock: harm.stock || new.stock,

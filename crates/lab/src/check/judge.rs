@@ -7,7 +7,7 @@ use super::deadlines::DEADLINE_MS;
 use super::harm::{REATTACH_MS, RECONNECT_MS};
 use super::{Circumstances, Finding, Harm, Promise, Tally};
 use crate::api::{Gap, Head};
-use crate::load::{Cast, Process, Request};
+use crate::load::{Cast, Process, Request, host_number};
 use crate::truth::{NEVER, TriggerFact, VisitFact};
 
 const MAX_GAPS_SHOWN: usize = 16;
@@ -172,7 +172,10 @@ impl<'a> Case<'a> {
             let mut on_host = self.places().filter(|&place| gap.names(&self.process(place).host_name));
             let is_over =
                 |place| !self.harm(place).loses_data() && (has_ended(place) || self.harm(place).application_died);
-            (gap.reason == "running" || gap.reason == "late" && !self.is_harmed()) && on_host.all(is_over)
+            // An answer that a fault held up may stay missing, as with `unreachable`. Records that were late must come.
+            let is_excused =
+                gap.lacks_answer() && self.befell(gap.host.as_deref().and_then(host_number), "unreachable");
+            (gap.reason == "running" || gap.reason == "late" && !is_excused) && on_host.all(is_over)
         };
         let crashed = |gap: &Gap| gap.reason == "crashed";
         let problem = if let Some(place) = self.places().find(is_owed) {

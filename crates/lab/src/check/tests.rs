@@ -25,6 +25,7 @@ struct World {
     cast: Cast,
     request: Request,
     facts: Vec<VisitFact>,
+    fired_ms: u32,
     circumstances: Circumstances,
     stored: Vec<Stored>,
     gaps: Vec<Gap>,
@@ -62,6 +63,7 @@ impl World {
             cast: Topology::new(8).cast(),
             request: Request::new(1.into(), 7, visits),
             facts: (0..5).map(fact).collect(),
+            fired_ms: FIRED_MS,
             circumstances: Circumstances::default(),
             stored: (0..15).map(stored).collect(),
             gaps: Vec::new(),
@@ -139,7 +141,7 @@ impl World {
         let (gaps, doubt) = (self.gaps.clone(), self.doubt.clone());
         let head = Head { revision: 1, complete: gaps.is_empty(), gaps, doubt, ..Head::default() };
         let triggers =
-            [TriggerFact { key: Key::default(), host: 0, class: Class::Error, at_us: u64::from(FIRED_MS) * 1000 }];
+            [TriggerFact { key: Key::default(), host: 0, class: Class::Error, at_us: u64::from(self.fired_ms) * 1000 }];
         let case = Case::new(&self.request, &self.cast, &self.circumstances, &self.facts, &triggers);
         let later = state.map(|state| Revision {
             head: Head { state: state.into(), ..Head::default() },
@@ -232,10 +234,38 @@ fn a_missing_host_must_be_named_with_the_true_reason() {
 }
 
 #[test]
+fn a_host_that_was_long_dead_is_not_late() {
+    let dead_since = |ms| {
+        World::new().without(1).edit(|world| (world.fired_ms, world.facts[1].ended_ms) = (5_000, NEVER)).edit(|world| {
+            world.circumstances.strike(1, 50, Harm::SILENT);
+            world.circumstances.mend(1, 60);
+            world.circumstances.strike(1, ms, Harm::SILENT);
+        })
+    };
+    dead_since(3_000).gap(1, "late").shows(&[]);
+    dead_since(2_999).gap(1, "late").shows(&["wrong reason", "untrue gap"]);
+    dead_since(2_999).gap(1, "unreachable").shows(&[]);
+}
+
+#[test]
+fn only_an_answer_that_its_own_host_s_fault_held_up_may_stay_late() {
+    let latest = |struck: u32, detail: &str| {
+        let world = World::new().struck(struck, Harm::SILENT).gap(1, "late");
+        let world = world.edit(|world| world.circumstances.mend(struck, 900));
+        let [_, latest] = world.edit(|world| world.gaps[0].detail = detail.into()).judged();
+        latest
+    };
+    assert_eq!(latest(1, "did not answer in time"), [""; 0]);
+    assert_eq!(latest(2, "did not answer in time"), ["running for ever"]);
+    assert_eq!(latest(1, "recorded more after the last roll call"), ["running for ever"]);
+}
+
+#[test]
 fn an_evicted_host_is_named() {
     let evicted = |visit| World::new().edit(|world| world.circumstances.evicts = true).without(visit);
     let nameless = |world: &mut World| world.gaps.push(Gap { reason: "evicted".into(), ..Gap::default() });
     evicted(1).gap(1, "evicted").shows(&[]);
+    evicted(1).gap(1, "evicted").edit(|world| world.circumstances.unfilled_pools = [1].into()).shows(&["untrue gap"]);
     evicted(1).edit(nameless).shows(&["missing host not named", "untrue gap"]);
     evicted(1).without(2).gap(1, "evicted").shows(&["missing host not named"]);
     evicted(1).without(2).gap(1, "evicted").edit(nameless).shows(&["missing host not named", "untrue gap"]);

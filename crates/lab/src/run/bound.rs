@@ -31,12 +31,12 @@ pub struct Cap {
 impl Cap {
     /// By default, eight cores can play three times what three coordinators store.
     pub fn new(bound: Bound, cap: Option<f64>) -> Self {
-        Self { bound, cap: cap.unwrap_or(if bound == Bound::Link { 6.0 } else { 0.3 }) }
+        Self { bound, cap: cap.unwrap_or(if bound == Bound::Link { 6.0 } else { 0.25 }) }
     }
 
     /// Fewer traces a second than one coordinator stores, and more than a quarter of that.
     pub fn low_rate(self) -> f64 {
-        self.cap * if self.bound == Bound::Link { 70.0 } else { 1500.0 }
+        self.cap * if self.bound == Bound::Link { 70.0 } else { 2000.0 }
     }
 
     /// As many as a coordinator takes by default in a container with that cap.

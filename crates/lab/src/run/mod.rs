@@ -10,6 +10,7 @@ mod saboteur;
 mod series;
 mod slowness;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use backtrail_node::{Role, parse};
 use clap::value_parser;
+use futures::future::join_all;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::unbounded_channel;
 
@@ -25,6 +27,7 @@ pub(crate) use self::bound::Cap;
 use self::cores::Cores;
 use self::saboteur::{APPLICATIONS, Saboteur};
 use self::slowness::Slowness;
+use crate::api::Metrics;
 use crate::cluster::{Node, Site, eventually, free_address};
 use crate::load::{Stream, Topology, host_number};
 use crate::part::{CHECKER, Part, Script};
@@ -70,7 +73,7 @@ pub struct Args {
     #[arg(long, value_name = "KIND", default_value = "link")]
     bound: Bound,
 
-    /// Each coordinator's MB a second, or its cores [default: 6, or 0.3]
+    /// Each coordinator's MB a second, or its cores [default: 6, or 0.25]
     #[arg(long, value_name = "N", value_parser = positive)]
     cap: Option<f64>,
 
@@ -395,6 +398,9 @@ impl<'a> Run<'a> {
         let ended_s = clock.us() as f64 / 1e6;
         let watched = watcher.finish(self.setting.timed).await?;
         saboteur.release_all(clock);
+        if self.scenario.is_capped() {
+            saboteur.circumstances.unfilled_pools = unfilled_pools(&subject).await;
+        }
         let disk_kept = self.await_expiry(&saboteur.nodes[Role::Store as usize]).await;
         let died = self.unexpected_deaths(&saboteur);
         let dead_stores = saboteur.nodes[Role::Store as usize].iter().filter(|store| !store.is_running());
@@ -437,6 +443,13 @@ impl<'a> Run<'a> {
         let is_freed = eventually(Duration::from_secs(60), || async { used() < before / 2 }).await;
         (!is_freed).then(|| ("retention did not free the disk", format!("{before} bytes, then {}", used())))
     }
+}
+
+/// The hosts whose agents say that they have yet to evict anything.
+async fn unfilled_pools(subject: &Subject) -> BTreeSet<u32> {
+    let metrics = join_all(subject.agents.iter().map(|agent| subject.agent_api.metrics(agent))).await;
+    let is_unfilled = |metrics: &Metrics| metrics.sum(&["backtrail_agent_evicting "]) == 0.0;
+    (0..).zip(metrics).filter(|(_, metrics)| metrics.as_ref().is_ok_and(is_unfilled)).map(|(host, _)| host).collect()
 }
 
 /// `backtrail-lab play`: the victims' applications. They end when the lab that started them does.

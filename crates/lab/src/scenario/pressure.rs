@@ -120,6 +120,8 @@ const PRESSURE: Scenario = Scenario {
     stores: 6,
     // `backtrail up` gives a small fleet's coordinators too little for thousands of traces a second.
     flags: |_| vec![(Coordinator, "--warm-memory 256MiB".into())],
+    // A busy host's history is shorter than a trace's watch, so a new coordinator may doubt a stored trace.
+    evicts: true,
     // The gate judges both.
     refuses: true,
     delays: true,
@@ -213,8 +215,6 @@ pub const SCENARIOS: &[Scenario] = &[
         seconds: OUTAGE.seconds(OUTAGE_S),
         streams: |size| OUTAGE.streams(size),
         changes: Some(|size| OUTAGE.changes(size, &[(Pause, Every(Store))], &[(Resume, Every(Store))])),
-        // The outage outlasts the busy hosts' history.
-        evicts: true,
         gate: Gate::Pressure(Demand::ErrorsWait),
         ..PRESSURE
     },
