@@ -12,6 +12,8 @@ pub use crate::core::{Agent, Batch, Feed, Now, Renewal, Settings};
 pub use backtrail_ring::Fired;
 pub use config::Config;
 pub use pool::{MIN_POOL_BYTES, Memory, Unusable};
+#[doc(hidden)] // For the lab.
+pub use shell::run_light_hosts;
 pub use shell::{has_had_rules, run};
 #[doc(hidden)] // For the codec benchmark and the fuzz target.
 pub use {

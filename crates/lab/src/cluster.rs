@@ -115,7 +115,11 @@ impl Manifest {
 
 /// The product's program, which lies beside the lab's.
 pub fn product() -> Result<PathBuf> {
-    let path = std::env::current_exe()?.with_file_name("backtrail");
+    beside_the_lab("backtrail")
+}
+
+pub fn beside_the_lab(program: &str) -> Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name(program);
     ensure!(path.exists(), "{} is missing: build the whole workspace, so that it lies beside the lab", path.display());
     Ok(path)
 }

@@ -30,6 +30,7 @@ fn short(scenario: &str) -> &'static str {
         "ring-full" | "retry-on-new-host" | "coordinator-added" => "--hosts 6 --rps 40 --seconds 8",
         "fleet-churn" | "fleet-zone-lost" => "--hosts 9 --rps 30 --seconds 8",
         "fleet-overload" => "--hosts 6 --rps 20 --seconds 5",
+        "links" => "--hosts 30 --rps 40 --seconds 5",
         "walk" => "--hosts 12 --rps 200 --seconds 2",
         "overload-all" => "--hosts 6 --rps 10 --seconds 4",
         "giant" => "--hosts 6 --rps 20 --seconds 5",

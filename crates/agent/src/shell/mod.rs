@@ -7,6 +7,7 @@ mod drain;
 mod exporters;
 mod host;
 mod http;
+mod light;
 mod lineage_file;
 mod link;
 mod memo_file;
@@ -22,6 +23,7 @@ mod tier_file;
 mod told;
 mod trail_key;
 
+pub use light::run_light_hosts;
 pub use rules_file::has_had_rules;
 
 use std::future::poll_fn;
@@ -54,7 +56,7 @@ use tokio_util::sync::CancellationToken;
 use trail_key::TrailKeyFile;
 
 use crate::pool::Pool;
-use crate::{Agent, Config, Now, Renewal, Settings, Unusable};
+use crate::{Agent, Config, Memory, Now, Renewal, Settings, Unusable};
 
 /// After this long, one connected coordinator is enough to be ready.
 const ALL_LINKS_MS: u64 = 2_000;
@@ -182,6 +184,11 @@ async fn open(config: &Config, node: &Node, trail_key: TrailKey) -> anyhow::Resu
     let in_data_dir = || format!("--data-dir {}", config.data_dir.display());
     let memory = pool_file::open(&config.data_dir, config.pool_size).await.with_context(in_data_dir)?;
     Pool::check_version(&memory).with_context(in_data_dir)?;
+    open_in(memory, config, node, trail_key)
+}
+
+fn open_in(memory: Memory, config: &Config, node: &Node, trail_key: TrailKey) -> anyhow::Result<Host> {
+    let (seeds, in_data_dir) = (&config.coordinators, || format!("--data-dir {}", config.data_dir.display()));
     let state_dir = config.node.host_key_dir.as_deref();
     let rules = config.rules.clone().map(|path| RulesFile::open(path, &config.data_dir, state_dir));
     let (rules_file, rules) = rules.transpose()?.unzip();

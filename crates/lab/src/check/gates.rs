@@ -11,6 +11,7 @@ use super::pressure::Demand;
 use crate::load::Shape;
 use crate::report::{Figures, Report};
 use crate::truth::{NEVER, Totals};
+use crate::usage::steady::Steady;
 
 /// A trace that a harmed host served must be readable this long after a trigger on a live host.
 pub const HARMED_DEADLINE_MS: u32 = 8_500;
@@ -34,6 +35,9 @@ pub enum Gate {
     SlowAndDead,
     /// None refused, all whole in the end, and all errors in 10 s
     Burst,
+    /// All complete in 10 s; no coordinator's thread over 60% busy; 8 kB sent for a trace
+    #[value(skip)]
+    Links,
     #[value(skip)]
     Pressure(Demand),
     /// Only the promises
@@ -89,6 +93,7 @@ pub struct Storm {
     pub slowest_giant_ms: Option<u32>,
     pub harmed_and_late: u64,
     pub export_wait_ms: u32,
+    pub steady: Option<Steady>,
 }
 
 impl Storm {
@@ -110,6 +115,7 @@ impl Storm {
             pin_missing_max_ms: report.pin_missing_max_ms,
             read_p99_ms: report.read_p99_ms,
             export_wait_ms: report.setting.export_wait_ms,
+            steady: report.setting.steady.clone(),
             slowest_giant_ms: giants.map(|o| seen(o).complete_ms.saturating_sub(seen(o).fired_ms)).max(),
             harmed_and_late: audited.outcomes.iter().filter(|outcome| outcome.is_harmed).filter(is_late).count() as u64,
         }
@@ -154,6 +160,16 @@ impl Gate {
             Self::Burst => {
                 let triggers = none("triggers refused", storm.triggers_refused);
                 vec![refused, triggers, none("traces never whole", storm.all.never_whole), errors]
+            }
+            Self::Links => {
+                let steady = storm.steady.as_ref();
+                let (thread, bytes) =
+                    (steady.and_then(Steady::busiest_thread), steady.and_then(Steady::sent_by_coordinators));
+                vec![
+                    all_in_time,
+                    Reading { name: "busiest thread of a coordinator, cores", measured: thread, at_most: 0.6 },
+                    Reading { name: "bytes sent for a trace", measured: bytes.map(|it| it as f64), at_most: 8000.0 },
+                ]
             }
             // The others come from `pressure_readings`.
             Self::Pressure(_) => Vec::new(),

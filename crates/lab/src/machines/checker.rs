@@ -87,7 +87,7 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
         gate: programme.scenario.gate,
         export_wait_ms: programme.scenario.export_wait_ms(),
         faults,
-        capped: None,
+        ..Setting::default()
     };
     let (timeline, checking) = (usage.into_iter().collect(), args.checking);
     let (expects, delays) = (programme.scenario.expects.to_vec(), programme.scenario.delays);

@@ -18,6 +18,7 @@ use self::stage::Stage;
 use crate::load::Load;
 use crate::truth::{Clock, Facts};
 
+/// Unless the rings would then take over four times their budget.
 const MIN_RING_BYTES: u64 = 2 << 20;
 /// A smaller ring is outgrown by one visit in some tens of millions, which a run of a large fleet has.
 const ROOMY_RING_BYTES: u64 = 8 << 20;
@@ -88,7 +89,8 @@ impl Player {
     /// Makes a ring for each process, with room for at least two seconds of its spans, and for its largest visit.
     pub fn new(setup: Setup) -> Result<Self> {
         let own = setup.load.cast().processes.iter().filter(|process| setup.data_dirs[process.host as usize].is_some());
-        let least = (RINGS_BUDGET / (own.count() as u64).next_power_of_two()).clamp(MIN_RING_BYTES, USUAL_RING_BYTES);
+        let even = |budget: u64| budget / (own.clone().count() as u64).next_power_of_two();
+        let least = even(RINGS_BUDGET).clamp(MIN_RING_BYTES.min(even(4 * RINGS_BUDGET)), USUAL_RING_BYTES);
         let recorder = |(process, peak): (&crate::load::Process, u64)| {
             let Some(data_dir) = &setup.data_dirs[process.host as usize] else { return Ok(Recorder::default()) };
             let ring_bytes = peak.saturating_mul(2).max(least).min(setup.max_ring_bytes).next_power_of_two();

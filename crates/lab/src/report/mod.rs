@@ -18,6 +18,7 @@ use crate::check::{Findings, Promise};
 use crate::run::Cap;
 use crate::scenario::REAL_RPS_PER_HOST;
 use crate::truth::NEVER;
+use crate::usage::steady::Steady;
 use crate::usage::{ROLES, Timeline, Usage};
 use crate::watch::{OwnWork, Polling, Work, is_finely_polled};
 
@@ -55,6 +56,8 @@ pub struct Setting {
     /// Each fault, and when it struck.
     pub faults: Vec<String>,
     pub capped: Option<Capped>,
+    pub light_hosts: bool,
+    pub steady: Option<Steady>,
 }
 
 /// The bound on the coordinators, in a scenario of pressure.

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::fmt;
 
 use super::{Capped, Figures, Pools, Problem, Report, RoleCost, Setting, StreamReport};
+use crate::usage::steady::Steady;
 use crate::usage::{LAB, ROLES};
 
 const MISSES_SHOWN: usize = 6;
@@ -120,7 +121,29 @@ impl Report {
         if let Pools { evicting, history_ms: [Some(least), Some(median), Some(most)] } = self.pools {
             writeln!(f, "pools     {evicting} evict, and hold {least} to {most} ms; the median is {median}")?;
         }
-        writeln!(f, "network   {:.2} MB/s between nodes", self.cost.network_bytes_per_s / 1e6)
+        writeln!(f, "network   {:.2} MB/s between nodes", self.cost.network_bytes_per_s / 1e6)?;
+        setting.steady.iter().try_for_each(|steady| write!(f, "{steady}"))
+    }
+}
+
+impl fmt::Display for Steady {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [sent, across] = [self.sent_by_coordinators(), self.across_zones()].map(or_dash);
+        let seconds = &self.seconds;
+        writeln!(
+            f,
+            "steady    seconds {seconds:?}: for a trace, coordinators send {sent} B and {across} B cross zones"
+        )?;
+        for (name, flow) in &self.flows {
+            let [all, across] = [flow.bytes, flow.across_zones].map(|bytes| or_dash(self.per_trace(bytes)));
+            writeln!(f, "          {name}: {all} B, of which {across} B cross zones")?;
+        }
+        for (node, threads) in &self.threads {
+            let busy = threads.iter().filter(|(_, share)| *share >= 0.005);
+            let busy = Vec::from_iter(busy.map(|(name, share)| format!("{name} {:.0}%", 100.0 * share)));
+            writeln!(f, "threads   {node}: {}", busy.join(", "))?;
+        }
+        Ok(())
     }
 }
 

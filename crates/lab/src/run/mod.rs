@@ -4,6 +4,7 @@ mod bound;
 mod cores;
 mod files;
 mod governor;
+mod light;
 mod network;
 mod refusals;
 mod saboteur;
@@ -11,6 +12,7 @@ mod series;
 mod slowness;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +20,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use backtrail_node::{Role, parse};
 use clap::value_parser;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::unbounded_channel;
 
@@ -33,14 +35,18 @@ use crate::load::{Stream, Topology, host_number};
 use crate::part::{CHECKER, Part, Script};
 use crate::player::{USUAL_RING_BYTES, threads_for};
 use crate::report::{Capped, Setting};
-use crate::scenario::{self, Expect, Scenario, Size, Who, ZONES, pressure};
+use crate::scenario::{self, Act, Expect, Scenario, Size, Step, Who, ZONES, pressure};
 use crate::truth::Clock;
-use crate::usage::await_warmth;
+use crate::usage::{await_warmth, steady};
 use crate::verdict::{Checking, Trial};
 use crate::watch::{Stores, Subject, Watcher};
 
 /// The lab process that plays the victims.
 const VICTIMS: u32 = 1;
+/// By then the first traces have had their wait, and as many are stored as are flagged.
+const STEADY_FROM_S: f64 = 8.0;
+/// A light host's pool takes memory only as it fills. This one has room to watch 35 s of half a storm.
+const LIGHT_POOL_BYTES: u64 = 64 << 20;
 const POOLS_BUDGET: u64 = 32 << 30;
 
 #[derive(Debug, clap::Args)]
@@ -48,10 +54,14 @@ pub struct Args {
     #[arg(value_parser = scenario::parser(|_| true))]
     scenario: &'static Scenario,
 
-    /// The number of agents [default: 200, or 60 under pressure]
+    /// The number of agents [default: the scenario's, mostly 200]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(i64::from(Topology::MIN_HOSTS)..=20_000))]
     hosts: Option<u32>,
+
+    /// Run the agents a hundred to a process, so that one machine has thousands. No fault can strike them
+    #[arg(long)]
+    light_hosts: bool,
 
     /// Requests played a second, flagged or not; under pressure, the capacity [default: the scenario's, or measured]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
@@ -205,9 +215,12 @@ async fn measure_capacity(args: &Args, hosts: u32) -> Result<u32> {
 
 impl<'a> Run<'a> {
     fn new(args: &'a Args, scenario: &'a Scenario, size: Size) -> Result<Self> {
+        let light_hosts = args.light_hosts || scenario.is_about_links;
+        ensure!(!light_hosts || !scenario.strikes_hosts(&size), "this scenario strikes hosts, so they cannot be light");
         let pool_size = match args.pool_size {
             Some(given) => given,
             None if scenario.is_capped() => pressure::pool_size(scenario, &size),
+            None if light_hosts => LIGHT_POOL_BYTES,
             None => scenario.pool_size_for(&(scenario.streams)(&size), size.hosts, POOLS_BUDGET)?,
         };
         let setting = Setting {
@@ -229,7 +242,8 @@ impl<'a> Run<'a> {
             ],
             pool_size,
             capped: scenario.is_capped().then(|| Capped { cap: args.cap(), capacity: size.rps, used: Vec::new() }),
-            tls: args.up_flags.iter().any(|flag| flag == "--tls"),
+            light_hosts,
+            tls: scenario.is_about_links || args.up_flags.iter().any(|flag| flag == "--tls"),
             timed: !args.checking.untimed,
             gate: scenario.gate,
             export_wait_ms: scenario.export_wait_ms(),
@@ -248,6 +262,11 @@ impl<'a> Run<'a> {
         let changes = self.scenario.changes_at(&self.size);
         let hosts =
             hosts + u32::from(self.scenario.steps.iter().any(|step| step.2 == Who::IdleAgent)) - changes.joiners;
+        // `up` knows only the first of the light hosts, and would size the others' memory for that one.
+        let warm = [Role::Coordinator, Role::Store]
+            .map(|role| (role, format!("--warm-memory {}KiB", (512 * hosts).min(1 << 20))));
+        let (hosts, warm) = if self.setting.light_hosts { (1, &warm[..]) } else { (hosts, &[][..]) };
+        let tls = (self.setting.tls && !self.args.up_flags.iter().any(|flag| flag == "--tls")).then(|| "--tls".into());
         let zones = changes.has_zones.then(|| format!("--zones={ZONES}"));
         let sizes = format!("--hosts {hosts} --coordinators {coordinators} --stores {stores} --pool-size {pool_size}");
         let retention = self.scenario.retention_s.map(|seconds| (Role::Store, format!("--retention {seconds}s")));
@@ -256,12 +275,13 @@ impl<'a> Run<'a> {
             .map(|cores| cores.div_ceil(coordinators))
             .or(self.setting.capped.as_ref().and_then(|capped| capped.cap.threads()));
         let threads = threads.map(|threads| (Role::Coordinator, format!("--threads {threads}")));
-        let of_roles = self.scenario.node_flags(&self.size).into_iter().chain(retention).chain(threads);
+        let of_roles = warm.iter().cloned().chain(self.scenario.node_flags(&self.size)).chain(retention).chain(threads);
         let of_roles = of_roles.map(|(role, flags)| format!("--{role}-flags={flags}"));
         sizes
             .split(' ')
             .map(String::from)
             .chain(zones)
+            .chain(tls)
             .chain(of_roles)
             .chain(self.args.up_flags.iter().cloned())
             .collect()
@@ -279,6 +299,9 @@ impl<'a> Run<'a> {
             self.args.cap(),
         )?;
         saboteur.upgrade_to.clone_from(&self.args.upgrade_to);
+        if self.setting.light_hosts {
+            light::start(&mut saboteur).await?;
+        }
         saboteur.prepare(self.scenario.steps).await?;
         Ok(saboteur)
     }
@@ -389,14 +412,21 @@ impl<'a> Run<'a> {
         let is_followed = self.args.metrics.is_some() || self.scenario.is_capped();
         let coordinators = if is_followed { &coordinators[..] } else { &[] };
         let followed = series::record(&subject, coordinators, gauge, until_s, self.args.metrics.as_deref());
+        // Relays hide who talks to whom.
+        let seconds = self.steady_seconds(&steps).filter(|_| !saboteur.has_relays());
+        let steady = OptionFuture::from(seconds.map(|it| steady::measure(saboteur.nodes.concat(), clock, it)));
         let struck = saboteur.strike(&steps, self.size.seconds, clock, &subject.stores);
-        let ((), (), used) = tokio::try_join!(played, struck, followed)?;
+        let ((), (), used, steady) = tokio::try_join!(played, struck, followed, async { steady.await.transpose() })?;
         if let Some(capped) = &mut self.setting.capped {
             capped.used = used;
             saboteur.circumstances.pressed_ms = pressure::pressed_ms(&subject.schedule.streams);
         }
         let ended_s = clock.us() as f64 / 1e6;
         let watched = watcher.finish(self.setting.timed).await?;
+        self.setting.steady = steady.map(|steady| {
+            let seconds = watched.tier.seconds.get(steady.seconds.clone()).unwrap_or_default();
+            steady::Steady { traces: seconds.iter().map(|work| work.stored).sum(), ..steady }
+        });
         saboteur.release_all(clock);
         if self.scenario.is_capped() {
             saboteur.circumstances.unfilled_pools = unfilled_pools(&subject).await;
@@ -406,9 +436,11 @@ impl<'a> Run<'a> {
         let dead_stores = saboteur.nodes[Role::Store as usize].iter().filter(|store| !store.is_running());
         dead_stores.for_each(|store| subject.stores.set_member(&store.http, false));
 
-        let is_harmed =
-            |host: &str| host_number(host).is_none_or(|host| saboteur.circumstances.harms.contains_key(&host));
-        let unshown = refusals::check(saboteur.site, &subject, is_harmed).await.err();
+        // A light host has no log.
+        let has_log =
+            |host| !saboteur.circumstances.harms.contains_key(&host) && (host == 0 || !self.setting.light_hosts);
+        let unshown =
+            refusals::check(saboteur.site, &subject, |host| !host_number(host).is_some_and(has_log)).await.err();
         let unshown = unshown.map(|error| ("refusals not shown", format!("{error:#}")));
 
         let is_held_back = (self.scenario.coordinator_cores)(&self.size).is_some() && self.setting.timed;
@@ -424,6 +456,14 @@ impl<'a> Run<'a> {
             ended_s,
             troubles: disk_kept.into_iter().chain(died).chain(unshown).collect(),
         })
+    }
+
+    /// From the last fault to the end of the load, if no node starts during it.
+    fn steady_seconds(&self, steps: &[Step]) -> Option<Range<usize>> {
+        let starts = |step: &Step| matches!(step.1, Act::Start | Act::Join | Act::Add | Act::Upgrade | Act::Respell);
+        let from_s = steps.iter().map(|step| step.0 * self.size.seconds).fold(STEADY_FROM_S, f64::max);
+        let seconds = from_s.ceil() as usize..self.size.seconds as usize;
+        (!seconds.is_empty() && !steps.iter().any(starts)).then_some(seconds)
     }
 
     fn unexpected_deaths(&self, saboteur: &Saboteur<'_>) -> Vec<(&'static str, String)> {

@@ -28,6 +28,8 @@ const CHUNKS_IN_FLIGHT: usize = 1024;
 const BURST: Duration = Duration::from_millis(5);
 /// The same for one that must carry its whole rate, though the relay is woken late on a busy machine.
 const LONG_BURST: Duration = Duration::from_millis(20);
+/// All that it sends shares one queue, which holds this much. So packs delay the small frames behind them.
+const SHARED_QUEUE: Duration = Duration::from_millis(40);
 
 /// What a node's interface does to its traffic, in each direction.
 #[derive(Clone, Debug, Default)]
@@ -43,10 +45,10 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    /// Its bytes a second in one direction, and how far it may run ahead of them.
-    fn limit(&self, direction: usize) -> Option<(f64, Duration)> {
-        let sent = self.sent_per_s.filter(|_| direction == SENT).map(|rate| (rate, LONG_BURST));
-        sent.or(self.bytes_per_s.map(|rate| (rate, BURST)))
+    /// Its bytes a second in one direction, how far it may run ahead of them, and the length of its queue.
+    fn limit(&self, direction: usize) -> Option<(f64, Duration, Duration)> {
+        let sent = self.sent_per_s.filter(|_| direction == SENT).map(|rate| (rate, LONG_BURST, SHARED_QUEUE));
+        sent.or(self.bytes_per_s.map(|rate| (rate, BURST, Duration::ZERO)))
     }
 }
 
@@ -77,22 +79,24 @@ impl Interface {
         self.bytes[SENT].load(Relaxed)
     }
 
-    /// Waits until a chunk has passed, and returns its further time on the way.
+    /// Waits until the interface has taken a chunk, and returns its further time on the way.
     async fn pass(&self, direction: usize, len: usize, peer: &str) -> Duration {
         let mut conditions = self.conditions.subscribe();
         conditions.wait_for(|now| !now.cut_from.iter().any(|name| name == peer)).await.ok();
         let Conditions { one_way, loss, .. } = *conditions.borrow();
         let limit = conditions.borrow().limit(direction);
         self.bytes[direction].fetch_add(len as u64, Relaxed);
-        if let Some((rate, burst)) = limit {
+        let mut queued = Duration::ZERO;
+        if let Some((rate, burst, queue)) = limit {
             let passed = {
                 let mut busy_until = self.busy_until[direction].lock().unwrap_or_else(PoisonError::into_inner);
                 *busy_until = (*busy_until).max(Instant::now()) + Duration::from_secs_f64(len as f64 / rate);
                 *busy_until - burst
             };
-            wait_until(passed).await;
+            wait_until(passed - queue).await;
+            queued = passed.saturating_duration_since(Instant::now());
         }
-        one_way * if rand::random_bool(loss) { 5 } else { 1 }
+        queued + one_way * if rand::random_bool(loss) { 5 } else { 1 }
     }
 
     fn holds(&self, socket: &str) -> bool {

@@ -162,6 +162,10 @@ impl<'a> Saboteur<'a> {
         }
     }
 
+    pub fn has_relays(&self) -> bool {
+        self.nodes.iter().flatten().any(|node| self.network.interface(&node.name).is_some())
+    }
+
     /// Tells what a coordinator has used so far, in seconds of the cap.
     pub fn gauge(&self) -> impl Fn(&Node) -> f64 + use<> {
         let (cap, network) = (self.cap, self.network.clone());
@@ -330,7 +334,7 @@ impl<'a> Saboteur<'a> {
     }
 
     /// After a restart of the tier, the load waits until it is as it was, so that only the scenario's faults count.
-    async fn await_all_ready(&self) -> Result<()> {
+    pub async fn await_all_ready(&self) -> Result<()> {
         for node in self.nodes.iter().flatten() {
             self.await_ready(node).await?;
         }

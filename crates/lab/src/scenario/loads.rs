@@ -19,6 +19,9 @@ const OVERLOAD: Scenario = Scenario {
 /// A normal peak, with its unflagged requests thinned away.
 const PEAK: Scenario = Scenario { rps_per_host: 8.25, seconds: 20.0, ..STORM };
 
+const LINKS: Scenario =
+    Scenario { is_about_links: true, seconds: 20.0, coordinators: 1, expects: &[LoadOnTime], ..STORM };
+
 /// A coordinator core stores more than this many traces a second, and fewer than twice as many.
 pub const STORM_PER_CORE: f64 = 9000.0;
 
@@ -122,6 +125,22 @@ pub const SCENARIOS: &[Scenario] = &[
         streams: |size| vec![Stream::flagged("bare", Shape::Bare, size.window(0.0, 1.0), size.rps)],
         coordinators: 1,
         ..STORM
+    },
+    Scenario {
+        name: "links",
+        about: "One coordinator with TLS links to 2,000 light hosts, at half of their storm",
+        hosts: 2000,
+        rps_per_host: 18.75,
+        gate: Gate::Links,
+        ..LINKS
+    },
+    Scenario {
+        name: "links-many",
+        about: "One coordinator with TLS links to 10,000 light hosts, at a trace a second for each",
+        hosts: 10_000,
+        rps_per_host: 1.0,
+        gate: Gate::OneNode,
+        ..LINKS
     },
     Scenario {
         name: "overload",

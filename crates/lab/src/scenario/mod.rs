@@ -216,6 +216,8 @@ pub struct Scenario {
     pub name: &'static str,
     pub about: &'static str,
     pub hosts: u32,
+    /// Its hosts are light ones, and its links have TLS.
+    pub is_about_links: bool,
     pub rps_per_host: f64,
     /// However few the hosts.
     pub least_rps: f64,
@@ -278,6 +280,14 @@ impl Scenario {
 
     pub fn has_faults(&self) -> bool {
         !self.steps.is_empty() || self.changes.is_some()
+    }
+
+    pub fn strikes_hosts(&self, size: &Size) -> bool {
+        let is_of_hosts = |step: &Step| match step.2 {
+            Who::One(role, _) | Who::LastZone(role) | Who::Every(role) => role == Role::Agent,
+            Who::Agents | Who::Applications | Who::IdleAgent | Who::Host(_) => true,
+        };
+        self.all_steps(size).iter().any(is_of_hosts)
     }
 
     pub fn changes_at(&self, size: &Size) -> Changes {
@@ -350,6 +360,7 @@ pub(crate) const STORM: Scenario = Scenario {
     name: "storm",
     about: "An incident: 37.5 flagged requests a second for each host, with several triggers each",
     hosts: 200,
+    is_about_links: false,
     rps_per_host: REAL_RPS_PER_HOST * STORM_SHARE,
     least_rps: 0.0,
     seconds: 30.0,

@@ -1,6 +1,7 @@
 //! What each role costs, read from the kernel once a second.
 
 pub mod sockets;
+pub mod steady;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -129,7 +130,7 @@ impl Meter {
         });
         let last = std::mem::take(connections);
         for connection in sockets::connections().unwrap_or_default() {
-            if let Some(&role) = ports.get(&connection.local_port).filter(|_| !connection.is_relayed) {
+            if let Some(&role) = ports.get(&connection.local.port()).filter(|_| !connection.is_relayed()) {
                 usage.network[role] += connection.bytes.saturating_sub(*last.get(&connection.cookie).unwrap_or(&0));
                 connections.insert(connection.cookie, connection.bytes);
             }

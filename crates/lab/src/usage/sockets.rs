@@ -1,7 +1,7 @@
 //! The kernel's byte counts for TCP connections, read through `sock_diag` netlink as `ss` reads them.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::os::fd::OwnedFd;
 
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink, recv, send, socket};
@@ -16,7 +16,9 @@ const MESSAGE_HEADER: usize = 16;
 /// The size of `inet_diag_msg`, and the places of some fields in it.
 const DIAG_MESSAGE: usize = 72;
 const LOCAL_PORT: usize = 4;
+const REMOTE_PORT: usize = 6;
 const LOCAL_ADDRESS: usize = 8;
+const REMOTE_ADDRESS: usize = 24;
 const COOKIE: usize = 44;
 const INODE: usize = 68;
 /// In `tcp_info`.
@@ -26,11 +28,20 @@ const BYTES_RECEIVED: usize = 128;
 pub struct Connection {
     /// Unique to the connection.
     pub cookie: u64,
-    pub local_port: u16,
-    /// It was accepted at 127.0.0.2, behind a relay that counts the same bytes.
-    pub is_relayed: bool,
+    pub inode: u32,
+    pub local: SocketAddrV4,
+    pub remote: SocketAddrV4,
     /// Payload in both directions, without TCP and IP headers.
     pub bytes: u64,
+    /// The part of it that this end sent.
+    pub sent: u64,
+}
+
+impl Connection {
+    /// It was accepted at 127.0.0.2, behind a relay that counts the same bytes.
+    pub fn is_relayed(&self) -> bool {
+        self.local.ip().octets() == [127, 0, 0, 2]
+    }
 }
 
 fn field<const N: usize>(bytes: &[u8], at: usize) -> Option<[u8; N]> {
@@ -91,10 +102,15 @@ fn connection(message: &[u8]) -> Option<Connection> {
             attribute.get(usize::from(u16::from_ne_bytes(field(attribute, 0)?)).max(4).next_multiple_of(4)..)?;
     }
     let count = |at: usize| field(attribute, 4 + at).map(u64::from_ne_bytes);
+    let end = |host, port| {
+        Some(SocketAddrV4::new(field::<4>(message, host)?.into(), u16::from_be_bytes(field(message, port)?)))
+    };
     Some(Connection {
         cookie: u64::from_ne_bytes(field(message, COOKIE)?),
-        local_port: u16::from_be_bytes(field(message, LOCAL_PORT)?),
-        is_relayed: field(message, LOCAL_ADDRESS)? == [127, 0, 0, 2],
+        inode: u32::from_ne_bytes(field(message, INODE)?),
+        local: end(LOCAL_ADDRESS, LOCAL_PORT)?,
+        remote: end(REMOTE_ADDRESS, REMOTE_PORT)?,
+        sent: count(BYTES_ACKED)?,
         bytes: count(BYTES_ACKED)? + count(BYTES_RECEIVED)?,
     })
 }
@@ -112,7 +128,7 @@ mod tests {
         client.write_all(&[0; 5000]).unwrap();
         server.read_exact(&mut [0; 5000]).unwrap();
         let connections = super::connections().unwrap();
-        let accepted = connections.iter().filter(|connection| connection.local_port == address.port());
+        let accepted = connections.iter().filter(|connection| connection.local.port() == address.port());
         assert_eq!(accepted.map(|connection| connection.bytes).collect::<Vec<_>>(), [5000]);
     }
 }

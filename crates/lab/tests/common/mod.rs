@@ -14,15 +14,15 @@ use serde_json::Value;
 
 const LAB: &str = env!("CARGO_BIN_EXE_backtrail-lab");
 
-/// The product's program, beside the lab's. Testing the whole workspace builds it, and otherwise this does.
+/// The product's program, beside the lab's. Testing the whole workspace builds it and the light hosts', and otherwise this does.
 pub fn product() -> &'static Path {
     static PRODUCT: LazyLock<std::path::PathBuf> = LazyLock::new(|| {
         let path = Path::new(LAB).with_file_name("backtrail");
-        if !path.exists() {
+        if !path.exists() || !path.with_file_name("backtrail-light-hosts").exists() {
             let release = (!cfg!(debug_assertions)).then_some("--release");
             assert!(
                 Command::new(env!("CARGO"))
-                    .args(["build", "-p", "backtrail"])
+                    .args(["build", "-p", "backtrail", "-p", "backtrail-agent"])
                     .args(release)
                     .status()
                     .unwrap()
