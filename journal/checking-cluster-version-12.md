@@ -6,7 +6,7 @@ Version 12 ends known losses and wrong answers by five rules, where earlier rele
 | Group | Fixed | Left open |
 | --- | --- | --- |
 | Lost entries and reasons | 4: calls lost after a brief silence, two wrong `cleared`s, one allowance for all silent hosts | Until the version is raised, an undecided trace is stored as `error` for good. No checker rejects `late` for a host that is long dead. |
-| The store | 2: memos were weaker than 0.7.0's before the raise, and one flipped bit made a library ask for 43 GB | By reading: a handed-over trace's `heeded`, a pair that sets a log aside beside a rolled-back partner, a handover to nodes of 0.7.0, and two hosts that agree with a wrong store clock. |
+| The store | 2: memos were weaker than 0.7.0's before the raise, and one flipped bit made a library ask for 43 GB | [Since tested](handing-over-a-lost-history.md), and found by reading: a handed-over trace's `heeded`, a pair that sets a log aside beside a rolled-back partner, a handover to nodes of 0.7.0, and two hosts that agree with a wrong store clock. |
 | Proxies and hosts | 1: a change of rules dropped waiting spans | 11, each with a test. Three are false `complete`s of a host that the store never had. |
 | Plug-ins | 3: a leak in Node of 225 MB in 120,000 spans, spans lost behind a Collector, Python's boundary failed healthy WebSockets | Grizzly's early 413, Python's second span, a start before the Collector, rings with no agent. |
 
@@ -37,7 +37,8 @@ The testers accepted the changes to `undecided`, `late` and `unrecorded`, with t
 - A rate's point can stay `complete` though three marked outsiders of 6,003 have moved to `unattributed`.
 - No test has a client leave a Rust server whose listener is not `Watched`.
 
-Four later changes have had no second reader: the members that fit in a `tracestate` beside the longer trail, `unrecorded` for a rejected span, the priorities in an older copy of the pool, and the history checker's rule for `cleared`.
+Four later changes had no second reader at first: the members that fit in a `tracestate` beside the longer trail, `unrecorded` for a rejected span, the priorities in an older copy of the pool, and the history checker's rule for `cleared`.
+A later reading restored four things: the exact priorities and the `undecided` flag of an older copy's visits, a bound on the trail in the `tracestate` test, a check of any `cleared` trace, and the known issue of shared span IDs. It also added a test of the coordinator's reading of the hosts' clocks.
 Many of the new tests were never seen to fail on the old code.
 
 ## Not measured

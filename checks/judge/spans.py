@@ -48,7 +48,8 @@ def _faults_of(case: Case, body: Body) -> Iterator[tuple[str, str]]:
         )
         if not any(fits):
             yield "listed trigger never fired", str(listed)
-    if any(listed.silent_host for listed in body.triggers) and body.cls != (right := _class_after_a_silence(body)):
+    follows_silence = body.cls == "cleared" or any(listed.silent_host for listed in body.triggers)
+    if follows_silence and body.cls != (right := _class_after_a_silence(body)):
         yield "wrong class", f"it is {body.cls} and not {right}"
 
 

@@ -260,6 +260,14 @@ mod tests {
     use crate::Epoch;
 
     #[test]
+    #[should_panic(expected = "KNOWN ISSUE: span IDs collide")]
+    fn known_issue_two_spans_of_a_giant_trace_hardly_ever_share_an_id() {
+        let ids = 2f64.powi((mark_span_id(u64::MAX) ^ mark_span_id(0)).count_ones() as i32);
+        let chance = 1e6 * 1e6 / 2.0 / ids;
+        assert!(chance < 1e-6, "KNOWN ISSUE: span IDs collide in one trace of a million spans in {:.0}", 1.0 / chance);
+    }
+
+    #[test]
     fn a_calls_number_gives_its_age_across_the_clocks_lap_and_an_untimed_one_gives_none() {
         let age_ms = |number: u32, clock_ms| {
             sent_second(format!("100f067aa0ba902b7{number:x}.AAAAAAAAAAAA").as_bytes()).map(|it| it.age_ms(clock_ms))

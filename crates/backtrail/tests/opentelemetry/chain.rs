@@ -126,6 +126,7 @@ async fn an_outsiders_headers_never_cost_the_trace_and_other_vendors_follow_the_
         let members: Vec<_> = received.split(',').collect();
         assert!(members[0].starts_with("bt=1") && received.len() <= 512, "{received}");
         let fitting = &long[..(512 - members[0].len()) / (1 + long[0].len())];
+        assert!(fitting.len() >= 7, "the trail has grown: {received}");
         assert_eq!(members[1..], *kept.as_deref().unwrap_or(fitting), "{route}: {received}");
     }))
     .await;

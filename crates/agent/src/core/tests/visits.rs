@@ -9,6 +9,7 @@ const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
 fn causes(rig: &mut Rig) -> Vec<(TraceId, Class, String)> {
     let describe = |(_, offer): (usize, Offer)| match offer.reason {
         OfferReason::Fired { trigger, cause, .. } if offer.waited_ms == 0 => {
+            assert!(cause.is_undecided || cause.rule != "outcome_lost", "a lost outcome is no error: {cause:?}");
             Some((offer.trace, trigger.class, format!("{} {} {}", cause.rule, cause.service, cause.operation)))
         }
         _ => None,
@@ -381,7 +382,9 @@ fn an_older_copy_fires_for_visits_past_the_table_too() {
     let (mut hung, mut dead) = (in_an_older_copy(&begins), in_an_older_copy(&begins));
     hung.wait(HORIZON_MS);
     dead.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
-    assert_eq!([hung, dead].map(|rig| rig.counts(Class::Slow).fired + rig.counts(Class::Error).fired), [1_030; 2]);
+    let priorities = |rig: Rig| [Class::Error, Class::Slow].map(|class| rig.counts(class).fired);
+    // A death fires them all at once, which passes the bound on undecided triggers.
+    assert_eq!([hung, dead].map(priorities), [[1_030, 0], [1_024, 6]]);
 }
 
 #[test]
