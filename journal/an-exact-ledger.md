@@ -96,3 +96,16 @@ The store now tells each pool below which sequence number it has them all, and a
 
 Naming a trigger only in its first status would need no reply, but a status that dies with its coordinator would lose the ID. Stripping the lists on the fleet's leader would save the log and not the way there.
 With the reply, a store that lacks a trigger, as after a restore, lowers the number, and the next status names it again.
+
+## Three losses that stayed in `stored`
+
+`lost` was short in three cases. Each now ends in the recount that a cut already used.
+
+| Case | Why it was missed | Fix |
+| --- | --- | --- |
+| A head whose body another shard has lost | The head's own log loses nothing. In the test, 35 of 40 traces read `maybe_lost`, and the ledger never reached that number. | Each survey names the shard's void positions, and a new one has its stretch counted again. |
+| A lone node's shard is rolled back by itself | It leads the same term again. That showed only if the ledger looked before the shard had passed the old position. | The ledger keeps the date of the last counted entry, and the shard compares it. |
+| Traces from before cluster version 11 | No stretch covered them. | The first survey of version 12 has the shard count that part of its log, in 16 stretches. |
+
+A checksum of the voids would keep the survey small, but every change would then recount the whole log. One stretch for the old log would overcount what expires during its recount.
+What a shard loses before that recount has reached it cannot be counted, since nothing else holds its numbers. The third case has only a unit test.

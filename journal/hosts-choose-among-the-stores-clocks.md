@@ -14,7 +14,12 @@ With two of three store clocks four days ahead, traces were dated four days ahea
 
 Coordinators measure each host's wall clock already, and pass the median with their polls. A node keeps it for a minute, so that a restart of the coordinators does not make the time jump twice.
 
+Hosts that differed from the median were first ignored, so two wrong hosts and one wrong node beat one right host and two right nodes. Coordinators now also pass the median of the rest, whose hosts count for the nodes if they agree with them.
+
 ## What is left
+
+Two hosts that agree with one wrong node of three still win. No rule can prevent that: the readings are those of two right hosts beside two wrong nodes, moved by the error, and there the hosts must win.
+A node's memory of whose clock jumped does not help, since a clock that breaks jumps just as one that is corrected does.
 
 If every store node's clock is wrong, it is believed: `known_issue_a_trace_has_its_true_date_though_every_store_nodes_clock_is_wrong`.
 

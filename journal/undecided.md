@@ -25,6 +25,9 @@ The first plan derived the label from the rule's name, as `sampled` is. That fai
 
 So the cause has a flag, `is_undecided`, which versions before 12 leave out. Old traces then read as they always did, and a cluster that has not been raised stores the priority as the class.
 
+Such a trace keeps that class after the raise, which is a known issue with a test. Two ways out were worked through, and neither was built. Deriving the flag from the rule has the two faults above, and a pack of version 11 does not say which release sealed it.
+Hiding the flag where 0.7.0 does not look would make a trace's class depend on the node that answers, and would change a numbered revision at the raise.
+
 ## The bound
 
 A healthy service with many streams could fill the error lane. Each operation on a host gets 1,024 at once and one a second, and the rest take a slow trace's priority. Dropping them was rejected: a refusal is counted, and a drop in the agent would need a second ledger.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use backtrail_model::ruling::Filing;
+use backtrail_model::version::Version;
 use backtrail_model::{Attempt, Class, StoredBy, TraceId, Watch};
 use serde::{Deserialize, Serialize};
 
@@ -117,6 +118,11 @@ impl Directory {
     /// The bytes that [`Self::parse`] needs.
     pub fn len(pack: &[u8]) -> Result<usize, PackError> {
         Ok(Self::locate(pack)?.1.range().end)
+    }
+
+    /// Whether every node of a cluster of this version reads the pack's format.
+    pub fn is_known_in(pack: &[u8], version: Version) -> bool {
+        Self::locate(pack).is_ok_and(|(format, _)| format <= section::format_of(version))
     }
 
     /// The pack's format, and where its directory lies.

@@ -34,7 +34,7 @@ impl From<postcard::Error> for PackError {
     }
 }
 
-const fn format_of(version: Version) -> u8 {
+pub(crate) const fn format_of(version: Version) -> u8 {
     FIRST_VERSIONS_FORMAT + version.0.saturating_sub(Version::FIRST.0)
 }
 

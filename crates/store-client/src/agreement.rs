@@ -79,8 +79,10 @@ impl Agreement {
             hosts.unix_us.clamp(one.earliest_us, one.latest_us).abs_diff(hosts.unix_us) <= HostsClock::NEAR_US
         };
         let near: Vec<Opinion> = opinions.iter().filter(is_near).copied().collect();
-        let is_outvoted = self.unix_us.abs_diff(hosts.unix_us) > 2 * HostsClock::NEAR_US;
-        if !is_outvoted || near.is_empty() || hosts.hosts as usize + 2 * near.len() <= opinions.len() {
+        let is_agreed = |unix_us: u64| self.unix_us.abs_diff(unix_us) <= 2 * HostsClock::NEAR_US;
+        let loyal_hosts = hosts.dissent.filter(|&(unix_us, _)| is_agreed(unix_us)).map_or(0, |(_, hosts)| hosts);
+        let (backers, others) = (hosts.hosts as usize + near.len(), loyal_hosts as usize + opinions.len() - near.len());
+        if is_agreed(hosts.unix_us) || near.is_empty() || backers <= others {
             return self;
         }
         let unix_us = Self::of(&near, || None).unix_us;
@@ -164,6 +166,7 @@ mod tests {
         assert_eq!(heeding([late, late, NOW], &[NOW, early, NOW + 1]), (NOW, NOW));
         assert_eq!(heeding([early, early, NOW], &[NOW, NOW]), (NOW, early));
         assert_eq!(heeding([NOW, NOW, late], &[late]), (NOW, NOW));
+        assert_eq!(heeding([NOW, NOW, late], &[late, late, NOW]), (NOW, NOW));
         assert_eq!(heeding([NOW; 3], &[late; 9]), (NOW, NOW));
     }
 

@@ -127,9 +127,6 @@ pub enum Inner {
     Certify(Box<backtrail_node::Issued>),
     /// Each node's newest `Issued`.
     Certificates,
-    /// As `Write`, but only the pack's entries at these places may be written.
-    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
-    WriteSome((Group, Vec<u32>)),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -261,6 +261,8 @@ pub struct HostsClock {
     pub unix_us: u64,
     /// How many hosts' clocks are near it.
     pub hosts: u32,
+    /// The same for the hosts that are not near it.
+    pub dissent: Option<(u64, u32)>,
 }
 
 impl HostsClock {
@@ -268,14 +270,20 @@ impl HostsClock {
     pub const NEAR_US: u64 = 4_000_000;
 
     pub fn of(mut readings_us: Vec<u64>) -> Option<Self> {
-        let middle = readings_us.len().checked_sub(1)? / 2;
-        let unix_us = *readings_us.select_nth_unstable(middle).1;
-        let hosts = readings_us.iter().filter(|reading| reading.abs_diff(unix_us) <= Self::NEAR_US).count() as u32;
-        Some(Self { unix_us, hosts })
+        let mut take_middle = || {
+            let middle = readings_us.len().checked_sub(1)? / 2;
+            let unix_us = *readings_us.select_nth_unstable(middle).1;
+            let near = readings_us.extract_if(.., |reading| reading.abs_diff(unix_us) <= Self::NEAR_US);
+            Some((unix_us, near.count() as u32))
+        };
+        let (unix_us, hosts) = take_middle()?;
+        Some(Self { unix_us, hosts, dissent: take_middle() })
     }
 
     pub fn later_by(self, time: std::time::Duration) -> Self {
-        Self { unix_us: self.unix_us.saturating_add(time.as_micros() as u64), ..self }
+        let later = |unix_us: u64| unix_us.saturating_add(time.as_micros() as u64);
+        let dissent = self.dissent.map(|(unix_us, hosts)| (later(unix_us), hosts));
+        Self { unix_us: later(self.unix_us), dissent, ..self }
     }
 }
 

@@ -52,6 +52,20 @@ fn a_clock_that_is_stepped_after_a_request_does_not_move_its_trace() {
 }
 
 #[test]
+fn the_store_is_told_what_most_hosts_clocks_say_and_how_many_differ() {
+    const HOUR_US: u64 = 3_600_000_000;
+    let mut rig = Rig::new(5);
+    (0..3).for_each(|host| rig.step_clock(host, HOUR_US));
+    // A quiet link has no pongs.
+    rig.replace_coordinator();
+    rig.run(5_000);
+    let clock = rig.core.hosts_clock().unwrap();
+    let (others_us, others) = clock.dissent.unwrap();
+    let hours_ahead = |unix_us: u64| (unix_us + 1_000_000 - rig.now_ms * 1000) / HOUR_US;
+    assert_eq!([(hours_ahead(clock.unix_us), clock.hosts), (hours_ahead(others_us), others)], [(1, 3), (0, 2)]);
+}
+
+#[test]
 fn a_clock_that_was_stepped_in_a_quiet_time_is_allowed_for() {
     let mut rig = Rig::new(2);
     rig.step_clock(0, 3_600_000_000);

@@ -93,6 +93,9 @@ pub struct Question {
     /// The shard counts the first of these positions that have expired.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub oldest: Option<Range<u64>>,
+    /// The date that the entry at `after` had when it was counted, or zero.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub unix_us: u64,
 }
 
 /// By class, the traces that origins were told they had stored, where that is more than was counted.
@@ -178,7 +181,7 @@ impl Tally {
 impl Questions {
     /// Makes a tally of each shard's answer, if it gave one. `None` if nothing would change.
     pub fn draw_up(self, answers: Vec<Option<Answer>>) -> Option<Tally> {
-        let Questions { asked_at: from, ends, by_shard, revivable, counted } = self;
+        let Questions { asked_at: from, ends, by_shard, revivable, mut counted } = self;
         let answered =
             by_shard.iter().zip(&answers).filter_map(|(question, answer)| Some((question, answer.as_ref()?)));
         let revived = revivable.of(answered.flat_map(|(question, answer)| answer.maybe_stored(question)));
@@ -186,9 +189,10 @@ impl Questions {
         let mut steps = Vec::new();
         for ((shard, end), answer) in (0..).zip(ends).zip(answers) {
             let cursor = to.entry(shard).or_default();
-            let Some(answer) = answer else { continue };
-            if cursor.position != answer.through || counted.get(&shard).is_some_and(|it| it.has_use_for(&answer.survey))
-            {
+            let Some(mut answer) = answer else { continue };
+            let counted = counted.entry(shard).or_default();
+            counted.trim(&mut answer.survey);
+            if cursor.position != answer.through || counted.has_use_for(&answer.survey) {
                 let traces = by_class(answer.commits.iter().map(|(_, by)| by.class));
                 steps.push((shard, Step { from: cursor.position, to: answer.through, traces, survey: answer.survey }));
             }
@@ -331,9 +335,10 @@ impl Fleet {
         let cursors: Vec<Cursor> = (0..shards).map(|shard| asked_at.get(&shard).copied().unwrap_or_default()).collect();
         let counted = self.books.counted.clone();
         let question = |(shard, at): (u32, &Cursor)| {
-            let (term, recount) = counted.get(&shard).map(|it| (it.term, it.to_recount())).unwrap_or_default();
-            let oldest = counted.get(&shard).and_then(Counted::oldest);
-            Question { after: at.position, term, recount, oldest, ..<_>::default() }
+            let it = counted.get(&shard);
+            let (term, unix_us) = it.map(|it| (it.term, it.unix_us)).unwrap_or_default();
+            let (recount, oldest) = (it.and_then(Counted::to_recount), it.and_then(Counted::oldest));
+            Question { after: at.position, term, unix_us, recount, oldest, ..<_>::default() }
         };
         let mut by_shard: Vec<_> = (0..).zip(&cursors).map(question).collect();
         let mut ends = vec![queue.next_number(); by_shard.len()];

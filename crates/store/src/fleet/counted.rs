@@ -2,14 +2,17 @@
 //!
 //! A shard loses the end of its log, if anything. The counts are kept by stretches of the log. Those past the cut are lost whole.
 //! Of the one that the cut falls in, the shard counts again what is left. It also counts what expires of the oldest, which can no
-//! longer be lost.
+//! longer be lost. A stretch is counted again too when one of its entries becomes void, as a head does whose body is lost.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use backtrail_model::Class;
 use serde::{Deserialize, Serialize};
 
 const MOST_STRETCHES: usize = 64;
+/// The log from before the first stretch is counted in so many.
+const EARLIER_STRETCHES: u64 = 16;
 
 pub type ByClass = [u64; Class::ALL.len()];
 
@@ -43,7 +46,7 @@ impl Count {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Stretch {
     count: Count,
-    /// If it has lost its end: what has been found again so far.
+    /// While it is counted again: what has been found again so far.
     recount: Option<Count>,
 }
 
@@ -53,6 +56,12 @@ pub(super) struct Counted {
     pub term: u64,
     /// In order of position.
     stretches: Vec<Stretch>,
+    /// The date of the last counted entry, or zero. A lone node that is rolled back leads a term again, so only this shows that.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub unix_us: u64,
+    /// The void positions that the stretches allow for. `None` until the stretches reach back to the horizon.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    voids: Option<BTreeSet<u64>>,
 }
 
 /// What a shard's leader says of its log, beside its new commits.
@@ -66,6 +75,12 @@ pub struct Survey {
     /// Of the first of the oldest stretch's positions, if they have expired.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub expired: Option<Count>,
+    /// The date of the entry that the ledger reaches with this, or zero.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub unix_us: u64,
+    /// The void positions past the horizon. `None` before cluster version 12.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub voids: Option<BTreeSet<u64>>,
 }
 
 /// One shard's part of a tally.
@@ -89,10 +104,18 @@ impl Counted {
         self.stretches.first().filter(|it| it.recount.is_none()).map(|it| it.count.positions.clone())
     }
 
+    /// Takes the void positions that are known here out of the survey.
+    pub fn trim(&self, survey: &mut Survey) {
+        if let Some((voids, known)) = survey.voids.as_mut().zip(self.voids.as_ref()) {
+            voids.retain(|position| !known.contains(position));
+        }
+    }
+
     /// Whether a step that leaves the position as it is would change anything. Such a step may be taken twice.
     pub fn has_use_for(&self, survey: &Survey) -> bool {
         survey.recount.is_some()
             || survey.expired.is_some()
+            || survey.voids.as_ref().is_some_and(|voids| !voids.is_empty() || self.voids.is_none())
             || self.stretches.iter().any(|it| it.has_expired(survey.horizon))
     }
 
@@ -100,14 +123,43 @@ impl Counted {
     pub fn take(&mut self, Step { from, to, traces, survey }: Step) -> ByClass {
         survey.expired.iter().for_each(|expired| self.expire(expired));
         let mut lost = survey.recount.and_then(|found| self.recount(&found)).unwrap_or_default();
+        if survey.voids.is_some() && self.voids.is_none() {
+            self.count_earlier(survey.horizon + 1..from.min(to) + 1);
+        }
         if to < from {
             lost = plus(lost, self.cut_after(to));
         } else if traces != ByClass::default() {
             self.push(Count { positions: from + 1..to + 1, traces });
         }
-        self.term = survey.term;
+        if let Some(voids) = survey.voids {
+            self.recount_around(voids, survey.horizon);
+        }
+        (self.term, self.unix_us) = (survey.term, survey.unix_us);
         self.stretches.retain(|it| !it.has_expired(survey.horizon));
         lost
+    }
+
+    /// Has the shard count those of the positions that come before the first stretch. Versions before 11 kept no stretches.
+    fn count_earlier(&mut self, Range { start, end }: Range<u64>) {
+        let end = self.stretches.first().map_or(end, |first| first.count.positions.start.min(end));
+        let len = end.saturating_sub(start).div_ceil(EARLIER_STRETCHES).max(1);
+        let stretch = |first: u64| {
+            let mut stretch =
+                Stretch { count: Count { positions: first..end.min(first + len), ..<_>::default() }, recount: None };
+            stretch.begin_recount();
+            stretch
+        };
+        self.stretches.splice(0..0, (start..end).step_by(len as usize).map(stretch));
+    }
+
+    /// Has the shard count each stretch again that holds a new void. Those that have expired are forgotten.
+    fn recount_around(&mut self, voids: BTreeSet<u64>, horizon: u64) {
+        let known = self.voids.get_or_insert_default();
+        for position in voids.into_iter().filter(|&position| known.insert(position)) {
+            let holder = self.stretches.iter_mut().find(|it| it.count.positions.contains(&position));
+            holder.into_iter().for_each(Stretch::begin_recount);
+        }
+        known.retain(|&position| position > horizon);
     }
 
     fn expire(&mut self, Count { positions, traces }: &Count) {
@@ -118,12 +170,12 @@ impl Counted {
     }
 
     fn cut_after(&mut self, position: u64) -> ByClass {
+        self.voids.iter_mut().for_each(|voids| voids.retain(|&void| void <= position));
         let lost = self.stretches.extract_if(.., |it| it.count.positions.start > position);
         let lost = lost.map(|it| it.count.traces).fold(ByClass::default(), plus);
         if let Some(last) = self.stretches.last_mut().filter(|last| last.count.positions.end > position + 1) {
-            let start = last.count.positions.start;
             last.count.positions.end = position + 1;
-            last.recount = Some(Count { positions: start..start, ..Count::default() });
+            last.begin_recount();
         }
         lost
     }
@@ -153,6 +205,11 @@ impl Counted {
 }
 
 impl Stretch {
+    fn begin_recount(&mut self) {
+        let start = self.count.positions.start;
+        self.recount = Some(Count { positions: start..start, ..Count::default() });
+    }
+
     fn has_expired(&self, horizon: u64) -> bool {
         self.recount.is_none() && self.count.positions.end <= horizon + 1
     }
@@ -218,6 +275,17 @@ mod tests {
             assert_eq!(rig.lost, lost, "seed {seed}");
             assert!(rig.counted.stretches.len() <= MOST_STRETCHES);
         }
+    }
+
+    #[test]
+    fn traces_from_before_there_were_stretches_count_as_lost_too() {
+        let mut rig = Rig { log: vec![Class::Error; 1000], ..Rig::default() };
+        rig.store([Class::Slow; 10]);
+        rig.step(1010, Survey { voids: Some(BTreeSet::new()), ..Survey::default() });
+        while rig.recount().is_some() {}
+        let lost = rig.cut(300);
+        while rig.recount().is_some() {}
+        assert_eq!(rig.lost, lost);
     }
 
     /// What a shard is found to have lost, that loses all of 10,000 traces when so many have expired.

@@ -69,10 +69,10 @@ impl Context {
             _ if is_foreign || caller.is_none() => {
                 Err(unavailable(format!("{} is not in the caller's cluster", self.name)))
             }
-            Request::Write(shard) => plain(Box::pin(self.replica(shard)?.write(only(packs)?, None, None)).await?),
+            Request::Write(shard) => plain(Box::pin(self.replica(shard)?.write(only(packs)?, None)).await?),
             Request::WriteBody(shard) => plain(Box::pin(self.replica(shard)?.write_body(only(packs)?)).await?),
             Request::WriteHead(shard, body) => {
-                plain(Box::pin(self.replica(shard)?.write(only(packs)?, Some(body), None)).await?)
+                plain(Box::pin(self.replica(shard)?.write(only(packs)?, Some(body))).await?)
             }
             Request::Priors(shard, traces) => plain(Box::pin(self.priors(shard, traces)).await?),
             Request::Rule(shard, decree) => plain(Box::pin(self.replica(shard)?.rule(decree)).await?),
@@ -154,9 +154,6 @@ impl Context {
                 let replica = self.fleet_replica()?;
                 replica.barrier().await?;
                 plain(replica.fleet.lock().fleet.certificates())
-            }
-            Inner::WriteSome((shard, places)) => {
-                plain(Box::pin(self.replica(shard)?.write(only(packs)?, None, Some(places))).await?)
             }
             Inner::Votes => plain(self.votes()),
             Inner::Absences { shard, traces, current } => plain(self.absences_here(shard, traces, current).await?),

@@ -210,43 +210,6 @@ impl Context {
         self.fork.send_replace(Some(group));
     }
 
-    /// After a fork, [hands over](Replica::salvage) what this node stored alone. It gives the words to add to its reason to stop.
-    pub(super) async fn salvage(&self) -> String {
-        let is_let_go = self.with_member(|member, layout| member.is_shut_out(layout)).unwrap_or(true);
-        if self.fork.borrow().is_none() || is_let_go {
-            return String::new();
-        }
-        let mut replicas = Vec::new();
-        for shard in 0..self.view.layout().map_or(0, |layout| layout.shards()) {
-            // A replica opens again when it learns of company.
-            let opening = async {
-                loop {
-                    match self.replica(shard) {
-                        Ok(replica) => return replica,
-                        Err(_) => sleep(BEAT / 4).await,
-                    }
-                }
-            };
-            match timeout(RECOVERY, opening).await {
-                Ok(replica) => replicas.extend(replica.is_sole_voter().then_some(replica)),
-                Err(_) => return format!(". Its shard {shard} does not open, so it has handed nothing over"),
-            }
-        }
-        if replicas.is_empty() {
-            return String::new();
-        }
-        tracing::warn!("the cluster has another history; writing to it what this node stored alone");
-        match futures::future::try_join_all(replicas.iter().map(Replica::salvage)).await {
-            Ok(left) => match left.iter().map(|traces| traces.len()).sum::<usize>() {
-                0 => ". The cluster has taken every trace that this node stored alone".into(),
-                left => format!(". Only that folder has its revisions of {left} traces"),
-            },
-            Err(error) => {
-                format!(". It could not hand over what it stored alone ({error}), so start it once more first")
-            }
-        }
-    }
-
     async fn until_forked(&self) -> String {
         self.fork.subscribe().wait_for(Option::is_some).await.ok();
         self.describe_fork(&self.fork.borrow().clone().unwrap_or_default())

@@ -19,6 +19,7 @@ mod readers;
 mod reads;
 mod restoring;
 mod retention;
+pub mod salvage;
 mod store;
 mod tally;
 pub mod triggered;

@@ -160,7 +160,7 @@ impl Context {
 }
 
 /// The one part that comes beside the node's answer.
-async fn part_from(peer: &Peer, request: Message, patience: Duration) -> Result<Bytes, Unavailable> {
+pub(super) async fn part_from(peer: &Peer, request: Message, patience: Duration) -> Result<Bytes, Unavailable> {
     Ok(peer.while_live(peer.extents.call::<()>(request, patience)).await?.1.pop().unwrap_or_default())
 }
 

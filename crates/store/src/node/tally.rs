@@ -16,9 +16,9 @@ use tokio::time::{sleep, timeout};
 use super::Context;
 use crate::fleet::{Answer, Claims, Count, Question, Survey, by_class};
 use crate::protocol::Inner;
-use crate::raft::{Group, LogId, Note};
+use crate::raft::{Group, Leader, LogId, Note};
 use crate::replica::Replica;
-use crate::unavailable;
+use crate::{blocking, unavailable};
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// A shard that takes longer is asked again in the next round, and holds up no other.
@@ -29,8 +29,8 @@ const ROUNDS_AN_AUDIT: u64 = 20;
 const MOST_PACKS: usize = 512;
 /// Those that it counts again, from the disk.
 const MOST_RECOUNTED: usize = 128;
-/// An earlier version's tally cannot hold [`Survey::expired`].
-const COUNTS_EXPIRED_SINCE: Version = Version(12);
+/// An earlier version's tally cannot hold [`Survey::expired`] or [`Survey::voids`].
+const FULL_SURVEYS_SINCE: Version = Version(12);
 
 impl Context {
     /// Keeps the ledger level with the shards, whenever this node leads the fleet's group.
@@ -50,9 +50,12 @@ impl Context {
         };
         let is_audit = !claims.is_empty();
         let ask = async |(shard, question): (Group, &Question)| {
-            let oldest = question.oldest.clone().filter(|_| self.view.cluster_version() >= COUNTS_EXPIRED_SINCE);
+            let is_full = self.view.cluster_version() >= FULL_SURVEYS_SINCE;
+            let oldest = question.oldest.clone().filter(|_| is_full);
             let request = Inner::Tally(shard, Question { is_audit, oldest, ..question.clone() }).into();
-            self.view.call_leader::<Answer>(shard, &request, None, PATIENCE).await.ok()
+            let mut answer: Answer = self.view.call_leader(shard, &request, None, PATIENCE).await.ok()?;
+            answer.survey.voids.take_if(|_| !is_full);
+            Some(answer)
         };
         let answers = join_all((0..).zip(&questions.by_shard).map(ask)).await;
         let losses = (0..).zip(&answers).filter_map(|(shard, answer)| Some((shard, answer.as_ref()?.may_have_lost)));
@@ -91,8 +94,9 @@ impl Context {
         answer.survey = Survey { term: leader.term, horizon: replica.horizon().position, ..Survey::default() };
         // A shard that has lost entries which were counted uses their positions again, in later terms.
         let is_behind = is_behind();
+        let repeated = if is_behind { Some(leader) } else { repeated_leader(&replica, &question).await };
         let is_uncounted =
-            |id: &LogId| (1..id.leader_id.term).contains(&question.term) || (is_behind && id.leader_id == leader);
+            |id: &LogId| (1..id.leader_id.term).contains(&question.term) || Some(id.leader_id) == repeated;
         match replica.log.leaders().into_iter().find(is_uncounted).filter(|first| first.index <= question.after) {
             Some(first) if question.after > 0 => {
                 return Ok(Answer { through: first.index.saturating_sub(1), ..answer });
@@ -100,27 +104,40 @@ impl Context {
             None if is_behind => return Err(unavailable(format!("shard {shard} on {} is behind", self.name))),
             _ => {}
         }
+        // These are read before any count, so that each count allows for them.
+        let mut voids = replica.voids();
         if let Some(positions) = question.recount {
-            answer.survey.recount = Some(count(&replica, positions).await?);
+            // A damaged entry must not hold up the new commits.
+            answer.survey.recount = count(&replica, positions).await.ok();
         }
         let expired = question
             .oldest
             .map(|oldest| oldest.start..oldest.end.min(answer.survey.horizon + 1))
             .filter(|it| !it.is_empty());
         if let Some(positions) = expired {
-            // A damaged entry must not hold up the new commits.
             answer.survey.expired = timeout(PERIOD * 2, count(&replica, positions)).await.ok().and_then(Result::ok);
         }
         let after = if question.after == 0 { last_of_older_format(&replica).await? } else { question.after };
         answer.sifted = replica.file_refusals(question.refused).await.ok();
         let commits = replica.commits(after, MOST_PACKS).await?;
         answer.through = commits.last().map_or(after, |last| last.position);
+        answer.survey.unix_us = commits.last().map_or(question.unix_us, |last| last.committed_unix_us);
+        voids.retain(|&position| position <= answer.through);
+        answer.survey.voids = Some(voids);
         // This replica may have lost the lead meanwhile. Its successor's entries must not pass for positions that were used again.
         answer.survey.term = replica.log.log_id(answer.through).map_or(0, |id| id.leader_id.term).max(leader.term);
         (answer.commits, answer.is_whole) = (stored_by(&commits)?, commits.len() < MOST_PACKS);
         answer.overturned = replica.refusals_of(answer.commits.iter().map(|(trace, _)| *trace).collect()).await?;
         Ok(answer)
     }
+}
+
+/// The leader of the entry that stands in place of the last counted one, if a lone node has led that term a second time.
+async fn repeated_leader(replica: &Arc<Replica>, &Question { after, unix_us, .. }: &Question) -> Option<Leader> {
+    let (id, read) = (replica.log.log_id(after).filter(|_| unix_us > 0 && replica.is_sole_voter())?, replica.clone());
+    let date = blocking(move || read.log.first_date(after..after + 1)).await?;
+    // What stands in for a damaged entry has another date too.
+    (date != unix_us && !replica.voids().contains(&after)).then_some(id.leader_id)
 }
 
 /// Of the first of these positions.

@@ -39,6 +39,7 @@ pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken)
             context.scrub(),
             context.remember_time(),
             context.keep_tally(),
+            context.keep_trying_aside(),
             context.retire_provisional_names(),
             context.hear_of_coordinators(),
             async {

@@ -1,6 +1,6 @@
 //! The heads of committed packs, which the search index and forwarding follow.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -78,6 +78,11 @@ impl Replica {
     pub(super) async fn read_heads(self: &Arc<Self>, range: Range<u64>) -> Vec<Entry> {
         let replica = self.clone();
         blocking(move || range.take(HEADS_A_READ).map_while(|index| replica.log.read_head(index)).collect()).await
+    }
+
+    /// The unexpired positions whose packs count as never written.
+    pub fn voids(&self) -> BTreeSet<u64> {
+        self.index.as_ref().map(|index| index.void_after(self.horizon().position)).unwrap_or_default()
     }
 
     pub async fn commits(self: &Arc<Self>, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {

@@ -118,14 +118,9 @@ impl Replica {
         Ok(Note::WrittenHead(written, body))
     }
 
-    /// Answers each of the pack's entries. With a `body`, the pack is only a head. With `only`, which must be sorted, no
-    /// other place is written. It must run to its end: the claim has to outlast the proposal.
-    pub async fn write(
-        self: &Arc<Self>,
-        pack: Bytes,
-        body: Option<Body>,
-        only: Option<Vec<u32>>,
-    ) -> Result<Vec<SealResult>, Unavailable> {
+    /// Answers each of the pack's entries. With a `body`, the pack is only a head. It must run to its end: the claim has to
+    /// outlast the proposal.
+    pub async fn write(self: &Arc<Self>, pack: Bytes, body: Option<Body>) -> Result<Vec<SealResult>, Unavailable> {
         let started = Instant::now();
         let entries = self.accept(&pack, body.is_some())?.entries;
         let shards = self.context.layout()?.shards();
@@ -141,7 +136,6 @@ impl Replica {
         let decided = self.gathering.join(entries, expected, async |packs| self.decide(packs).await).await;
         let (mut decision, entries) =
             decided.ok_or_else(|| self.problem("cannot read its index, or waits for a second replica"))?;
-        decision.written.retain(|place| only.as_ref().is_none_or(|only| only.binary_search(place).is_ok()));
         let is_overdraft = may_be_corrections(&entries) && self.admits(pack.len() as u64).is_none();
         if is_overdraft && !self.has_room_for(|disk| disk.takes_corrections(entries.len() as u64, pack.len() as u64)) {
             for place in std::mem::take(&mut decision.written) {

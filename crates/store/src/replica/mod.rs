@@ -22,7 +22,6 @@ mod resume;
 mod rollback;
 mod room;
 mod rulings;
-mod salvage;
 mod storage;
 #[cfg(test)]
 mod storage_tests;

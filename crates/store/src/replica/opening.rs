@@ -15,6 +15,7 @@ use crate::disk::index::{self, Index, Progress};
 use crate::disk::log::{Base, Holder, Limits, Log};
 use crate::handshake::Testimony;
 use crate::node::Context;
+use crate::node::salvage::aside_dir;
 use crate::protocol::{Inner, Request, Status};
 use crate::raft::{Command, Group, LogId, node_id};
 use crate::rpc::Message;
@@ -83,11 +84,10 @@ async fn mend(context: &Context, group: Group) -> Option<()> {
 }
 
 /// Lets a pair go on from the partner, if that has the mark and nothing shows where this log ends. The partner's disk may be old
-/// and lack what followed the mark, so the folder is kept.
+/// and lack what followed the mark, so the folder is kept until it can be [handed over](crate::node::salvage).
 async fn set_aside(context: &Context, group: Group, mark: LogId) -> Option<()> {
     (end_of_log(context, group).await.is_none() && has_partner(context, group, |_| Some(mark))).then_some(())?;
-    let dir = context.group_dir(group);
-    let aside = dir.with_file_name(format!("unreadable-{group}-{}", context.now_us()));
+    let (dir, aside) = (context.group_dir(group), aside_dir(context, group));
     let to = aside.clone();
     blocking(move || disk::check_writable(&dir, 0).and_then(|()| std::fs::rename(&dir, to))).await.ok()?;
     tracing::warn!(group, kept = %aside.display(), "a replica's log cannot be read; rebuilding it from its partner");

@@ -17,13 +17,15 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::Replica;
+use super::repair::Copy;
 use crate::beat::BEAT;
 use crate::blocking;
+use crate::disk::log::Log;
 use crate::generation::{Generation, Rejoin, Start};
 use crate::handshake::{Finding, Testimony};
 use crate::membership::Handshake;
 use crate::protocol::{Inner, Request, Status};
-use crate::raft::{LogId, Membership, Vote, generation_of, log_id, node_id, refounding_entries};
+use crate::raft::{Command, LogId, Membership, Vote, generation_of, log_id, node_id, refounding_entries};
 use crate::rpc::Message;
 use crate::view::Peer;
 
@@ -176,6 +178,20 @@ impl Replica {
             }
         }
         Some(latest.max(own))
+    }
+
+    /// Whether the peer has another entry under the ID of this sole voter's last one with a date. A lone node that was rolled
+    /// back leads a term again, so only the dates tell its two histories apart.
+    async fn has_reused_id(self: &Arc<Self>, peer: &Peer) -> Option<bool> {
+        let last_dated = |log: &Log| {
+            let mut positions = (log.first()..log.committed().next_index()).rev();
+            positions.find_map(|position| Some((log.log_id(position)?, log.first_date(position..position + 1)?)))
+        };
+        let replica = self.clone();
+        let Some((id, unix_us)) = blocking(move || last_dated(&replica.log)).await else { return Some(false) };
+        let request = Message::new(&Request::from(Inner::Entry(self.group, id)), []);
+        let copy = peer.call_bulk(request, BEAT * 8).await.ok()?;
+        Some(matches!(copy, Copy::Intact(entry) if Command::of(&entry).is_none_or(|theirs| theirs.unix_us != unix_us)))
     }
 
     /// Whether this log, which must have reached `generation`, has the entry or has deleted its position.

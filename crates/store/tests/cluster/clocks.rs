@@ -130,21 +130,35 @@ async fn a_new_coordinator_is_told_of_a_jump_that_no_process_was_there_to_see() 
 
 #[tokio::test]
 async fn a_trace_has_its_true_date_though_most_clocks_are_wrong() {
-    assert!(is_date_true_with_wrong_clocks(2).await);
+    assert!(is_date_true_with_wrong_clocks(2, &[0, 0]).await);
+}
+
+#[tokio::test]
+async fn hosts_that_agree_with_a_wrong_store_clock_do_not_outvote_more_machines() {
+    assert!(is_date_true_with_wrong_clocks(1, &[FOUR_DAYS, FOUR_DAYS, 0]).await);
+}
+
+/// The readings mirror those of `a_trace_has_its_true_date_though_most_clocks_are_wrong`.
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: most machines' clocks are believed")]
+async fn known_issue_a_trace_has_its_true_date_though_most_machines_agree_with_a_wrong_store_clock() {
+    let is_true = is_date_true_with_wrong_clocks(1, &[FOUR_DAYS; 2]).await;
+    assert!(is_true, "KNOWN ISSUE: most machines' clocks are believed");
 }
 
 #[tokio::test]
 #[should_panic(expected = "KNOWN ISSUE: the store's clocks are believed")]
 async fn known_issue_a_trace_has_its_true_date_though_every_store_nodes_clock_is_wrong() {
-    assert!(is_date_true_with_wrong_clocks(3).await, "KNOWN ISSUE: the store's clocks are believed");
+    assert!(is_date_true_with_wrong_clocks(3, &[0, 0]).await, "KNOWN ISSUE: the store's clocks are believed");
 }
 
-/// The clocks of so many of three nodes are wrong, and those of two hosts are right.
-async fn is_date_true_with_wrong_clocks(wrong: usize) -> bool {
+/// The clocks of so many of three nodes are wrong, and each host's is ahead by so many seconds.
+async fn is_date_true_with_wrong_clocks(wrong: usize, hosts_ahead_s: &[i64]) -> bool {
     let cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
     let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
-    writer.client.set_hosts_clock(HostsClock::of(vec![unix_us; 2]), Instant::now());
+    let readings = hosts_ahead_s.iter().map(|ahead_s| unix_us.strict_add_signed(ahead_s * 1_000_000));
+    writer.client.set_hosts_clock(HostsClock::of(readings.collect()), Instant::now());
     cluster.stores[..wrong].iter().for_each(|store| store.config.wall_clock.set_error(FOUR_DAYS));
     writer.store_while_polling().await;
     let trace = writer.store_unrivalled().await;

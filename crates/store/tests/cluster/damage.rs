@@ -16,7 +16,7 @@ const FLEET: u32 = 1;
 const PAGE: usize = 4096;
 
 /// One shard, whose log has a pack of two pages for each of six traces.
-async fn six_packs(nodes: usize) -> (Cluster, Writer) {
+pub async fn six_packs(nodes: usize) -> (Cluster, Writer) {
     let mut cluster = Cluster::plan(nodes, |_| {});
     cluster.found(1).await;
     let mut writer = cluster.writer();
@@ -207,9 +207,10 @@ async fn one_node_of_two_rebuilds_a_replica_whose_base_is_damaged() {
     cluster.check(&[1], &writer.stored).await;
 }
 
-/// Leaves a stopped node's shard with a segment that cannot be opened, and damage that no new base can mend.
-fn ruin(cluster: &Cluster, node: usize) {
-    let (folder, log) = (cluster.data(node).join("group-0"), cluster.logs(node, 0).into_iter().max().unwrap());
+/// Leaves a stopped node's replica with a segment that cannot be opened, and damage that no new base can mend.
+pub fn ruin(cluster: &Cluster, node: usize, group: u32) {
+    let folder = cluster.data(node).join(format!("group-{group}"));
+    let log = cluster.logs(node, group).into_iter().max().unwrap();
     std::fs::remove_file(&log).unwrap();
     std::os::unix::fs::symlink(&log, &log).unwrap();
     std::fs::write(folder.join("base"), [0; 512]).unwrap();
@@ -220,7 +221,7 @@ fn ruin(cluster: &Cluster, node: usize) {
 async fn a_pair_that_restarts_goes_on_although_one_cannot_read_its_log() {
     let (mut cluster, mut writer) = six_packs(2).await;
     cluster.crash_together(&[0, 1]).await;
-    ruin(&cluster, 1);
+    ruin(&cluster, 1, 0);
     (0..2).for_each(|node| cluster.run(node));
     writer.store(3).await;
     cluster.settle().await;
@@ -240,7 +241,7 @@ async fn one_of_a_pair_keeps_a_log_that_it_cannot_read_if_its_partner_lacks_what
     cluster.crash_together(&[0, 1]).await;
     copy(&old, &cluster.data(0));
     copy(&folder, &intact);
-    ruin(&cluster, 1);
+    ruin(&cluster, 1, 0);
     std::fs::remove_file(folder.join("committed")).ok();
     (0..2).for_each(|node| cluster.run(node));
     // It gives damaged files up after 10 s.
@@ -258,7 +259,7 @@ async fn a_pair_that_reboots_goes_on_although_one_cannot_read_its_log() {
     until("it has a mark", async || cluster.data(1).join("group-0/committed").exists()).await;
     cluster.crash_together(&[0, 1]).await;
     (0..2).for_each(|node| cluster.lose_receipts(node));
-    ruin(&cluster, 1);
+    ruin(&cluster, 1, 0);
     (0..2).for_each(|node| cluster.run(node));
     writer.store(3).await;
     cluster.settle().await;
@@ -282,7 +283,7 @@ async fn a_pair_that_restarts_goes_on_although_the_log_that_cannot_be_read_is_th
     cluster.stop(leader).await;
     let mut next = writer.restarted(&cluster);
     cluster.cut(partner, false);
-    ruin(&cluster, leader);
+    ruin(&cluster, leader, 0);
     (0..2).for_each(|node| cluster.run(node));
     next.store(3).await;
     cluster.check(&[0, 1], &next.stored).await;
@@ -292,7 +293,7 @@ async fn a_pair_that_restarts_goes_on_although_the_log_that_cannot_be_read_is_th
 async fn one_node_of_two_rebuilds_a_damaged_replica_whose_log_cannot_be_read() {
     let (mut cluster, mut writer) = six_packs(2).await;
     cluster.stop(1).await;
-    ruin(&cluster, 1);
+    ruin(&cluster, 1, 0);
     cluster.run(1);
     cluster.settle().await;
     writer.store(3).await;
@@ -348,7 +349,7 @@ async fn nodes_that_all_restart_do_not_wait_for_ever_for_one_that_cannot_read_a_
     let (mut cluster, mut writer) = six_packs(3).await;
     cluster.crash_together(&[0, 1, 2]).await;
     (0..3).for_each(|node| cluster.lose_receipts(node));
-    ruin(&cluster, 0);
+    ruin(&cluster, 0, 0);
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
     writer.store(3).await;
@@ -360,7 +361,7 @@ async fn a_coordinators_word_stands_in_for_the_mark_of_a_replica_that_cannot_rea
     let (mut cluster, writer) = six_packs(3).await;
     cluster.crash_together(&[0, 1, 2]).await;
     std::fs::remove_file(cluster.data(0).join("group-0/committed")).ok();
-    ruin(&cluster, 0);
+    ruin(&cluster, 0, 0);
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
     cluster.check(&[0], &writer.stored).await;
@@ -380,7 +381,7 @@ async fn a_replica_that_can_read_neither_its_log_nor_its_mark_keeps_them_beside_
     old.iter().for_each(|(data, old)| copy(old, data));
     let (folder, intact) = (cluster.data(0).join("group-0"), cluster.dir.path().join("intact"));
     copy(&folder, &intact);
-    ruin(&cluster, 0);
+    ruin(&cluster, 0, 0);
     std::fs::remove_file(folder.join("committed")).unwrap();
     (0..3).for_each(|node| cluster.run(node));
     // It gives damaged files up after 10 s.

@@ -1,5 +1,6 @@
 //! Open bugs that need a new feature. Each test must fail at its last assertion, and docs/known-issues.md lists it.
 
+use backtrail_model::{Cause, Class, Seal, TriggerNote};
 use backtrail_wire::store::SealResult;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -35,4 +36,21 @@ async fn known_issue_writes_go_on_when_a_node_reboots_beside_a_silent_one() {
     cluster.run(1);
     let stored = tokio::time::timeout(std::time::Duration::from_secs(5), writer.store(1)).await;
     assert!(stored.is_ok(), "KNOWN ISSUE: a rebooted node waits for a silent one");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: it is stored under its priority")]
+async fn known_issue_an_undecided_trace_from_before_the_raise_is_no_error_after_it() {
+    let (_turn, mut cluster, _) = crate::upgrade::released("0.7.0");
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    let (mut writer, cause) = (cluster.writer(), Cause { is_undecided: true, ..Cause::default() });
+    let triggers = vec![TriggerNote { host: "host".into(), class: Class::Error, unix_us: 1, cause }];
+    let seal = Seal { triggers, ..writer.seal() };
+    let path = format!("/api/v1/traces/{}", seal.trace);
+    assert_eq!(writer.commit(seal).await, SealResult::Committed);
+    cluster.admin(backtrail_store::admin::Action::RaiseVersion).await.unwrap();
+    let class = cluster.answer(0, &path).await.1["class"].take();
+    assert!(class == "undecided" || class == "error", "{class}");
+    assert_eq!(class, "undecided", "KNOWN ISSUE: it is stored under its priority");
 }

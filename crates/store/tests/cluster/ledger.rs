@@ -93,6 +93,44 @@ async fn a_large_ledger_is_not_saved_again_for_each_segment_of_its_log() {
     until("a snapshot has replaced it", async || segments_after_report().await < 3).await;
 }
 
+impl Cluster {
+    /// Waits until so many errors count as stored, and as refused or lost.
+    pub async fn await_ledger(&self, expected: [usize; 2]) {
+        until(&format!("the ledger has {expected:?}"), async || {
+            let errors = self.answer(0, "/api/v1/ledger").await.1["error"].take();
+            ["stored", "refused"].map(|outcome| errors[outcome].as_u64().unwrap() as usize) == expected
+        })
+        .await;
+    }
+}
+
+/// The shard leads the lost entries' term again, and has passed them when the ledger first looks.
+#[tokio::test]
+async fn traces_that_a_lone_nodes_shard_loses_by_itself_count_as_lost() {
+    let mut cluster = Cluster::plan(1, |_| {});
+    cluster.found(1).await;
+    let folder = |cluster: &Cluster, group| cluster.data(0).join(format!("group-{group}"));
+    let saved = |cluster: &Cluster, name: &str, group| cluster.dir.path().join(format!("{name}-{group}"));
+    let mut next = 1;
+    for (name, traces) in [("first", 0), ("long", 30), ("short", 7)] {
+        let mut writer = cluster.writer();
+        (writer.next, writer.is_counted) = (next, true);
+        for _ in 0..traces {
+            writer.store_unrivalled().await;
+        }
+        cluster.await_ledger([traces, 0]).await;
+        cluster.stop(0).await;
+        next = writer.next;
+        drop(writer);
+        (0..2).for_each(|group| copy(&folder(&cluster, group), &saved(&cluster, name, group)));
+        for (group, name) in (0..).zip(if name == "short" { ["long", "short"] } else { ["first"; 2] }) {
+            copy(&saved(&cluster, name, group), &folder(&cluster, group));
+        }
+        cluster.run(0);
+    }
+    cluster.await_ledger([30, 7]).await;
+}
+
 /// The survivor is behind in the shard, and current in the fleet's group.
 #[tokio::test]
 async fn traces_that_a_shard_loses_after_they_were_counted_count_as_lost() {
@@ -100,17 +138,13 @@ async fn traces_that_a_shard_loses_after_they_were_counted_count_as_lost() {
         let mut cluster = Cluster::plan(3, |_| {});
         cluster.found(1).await;
         let mut writer = cluster.writer();
-        let mut store = async |cluster: &Cluster, count: u64, expected: [u64; 2]| {
+        let mut store = async |cluster: &Cluster, count: usize, expected: [usize; 2]| {
             for _ in 0..count {
                 let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence: writer.next };
                 let seal = Seal { stored_by: Some(StoredBy { id, class: Class::Error }), ..writer.seal() };
                 assert_eq!(writer.commit(seal).await, SealResult::Committed);
             }
-            until(&format!("the ledger has {expected:?}"), async || {
-                let errors = cluster.answer(0, "/api/v1/ledger").await.1["error"].take();
-                ["stored", "refused"].map(|outcome| errors[outcome].as_u64().unwrap()) == expected
-            })
-            .await;
+            cluster.await_ledger(expected).await;
             cluster.settle().await;
         };
         let (shard, old) = (cluster.data(0).join("group-0"), cluster.dir.path().join("old"));

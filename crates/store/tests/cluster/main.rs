@@ -21,6 +21,7 @@ mod restore;
 mod rollbacks;
 mod room;
 mod rulings;
+mod salvage;
 mod service;
 mod slow;
 mod space;

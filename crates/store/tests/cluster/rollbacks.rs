@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use backtrail_model::{RosterEntry, Seal};
+use backtrail_model::RosterEntry;
 use backtrail_node::certificates::Authority;
 use backtrail_node::{NodeConfig, Role, Security};
-use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
+use backtrail_wire::store::{StoreReply, StoreRequest};
 
 use crate::harness::{Cluster, SHARDS, copy, files, until};
 use crate::writer::Writer;
@@ -382,12 +382,12 @@ async fn old_memos_find_no_loss_in_a_store_that_has_only_restarted_moved_and_reb
 }
 
 /// The first node's settings and the coordinators' go back too, and the two newer nodes are down. It gives the last memo.
-async fn roll_back_to_days_alone() -> (Cluster, Writer, bytes::Bytes) {
+pub async fn roll_back_to_days_alone() -> (Cluster, Writer, bytes::Bytes) {
     roll_back_to_days_alone_before(0).await
 }
 
 /// The node stored alone for so many more rounds.
-async fn roll_back_to_days_alone_before(rounds: usize) -> (Cluster, Writer, bytes::Bytes) {
+pub async fn roll_back_to_days_alone_before(rounds: usize) -> (Cluster, Writer, bytes::Bytes) {
     let mut cluster = Cluster::start(1, |_| {}).await;
     let (mut writer, alone) = (cluster.writer(), cluster.addresses());
     writer.memo().await;
@@ -408,47 +408,6 @@ async fn roll_back_to_days_alone_before(rounds: usize) -> (Cluster, Writer, byte
     let mut writer = Writer::new(&alone);
     (writer.next, writer.stored) = (next, stored);
     (cluster, writer, memo)
-}
-
-#[tokio::test]
-async fn what_a_node_stored_after_an_unnoticed_rollback_survives_the_return_of_the_others() {
-    // With more rounds, the other history has every ID that the node uses again.
-    futures::future::join_all([0, 4].map(return_to_a_node_that_stored_alone)).await;
-}
-
-async fn return_to_a_node_that_stored_alone(rounds: usize) {
-    let (mut cluster, mut writer, _) = roll_back_to_days_alone_before(rounds).await;
-    let before = std::mem::take(&mut writer.stored);
-    cluster.run(0);
-    writer.store_while_polling().await;
-    let meanwhile = std::mem::replace(&mut writer.stored, before);
-    (1..3).for_each(|node| cluster.run(node));
-    cluster.refusal(0).await;
-    cluster.wipe(0);
-    cluster.stores[0].config.peers = cluster.addresses();
-    cluster.run(0);
-    writer.store_while_polling().await;
-    cluster.check(&[1, 2], &writer.stored).await;
-    cluster.check(&[0, 1, 2], &meanwhile).await;
-}
-
-/// The second revision must not be put on the other history's first.
-#[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: the later history wins")]
-async fn known_issue_a_trace_that_two_histories_have_stored_keeps_the_spans_of_both() {
-    let (mut cluster, mut writer, _) = roll_back_to_days_alone().await;
-    let (trace, name) = writer.stored.pop_last().unwrap();
-    cluster.run(0);
-    for base in 0..2 {
-        let seal = Seal { trace, base, ..writer.seal() };
-        assert_eq!(writer.commit(seal).await, SealResult::Committed);
-    }
-    (1..3).for_each(|node| cluster.run(node));
-    let refusal = cluster.refusal(0).await;
-    assert!(refusal.contains("revisions of 1 traces"), "{refusal}");
-    assert_eq!(cluster.read(1, trace, "1").await, Ok(vec![name]));
-    assert!(cluster.read(1, trace, "2").await.is_err());
-    assert!(cluster.read(1, trace, "latest").await.unwrap().len() > 1, "KNOWN ISSUE: the later history wins");
 }
 
 #[tokio::test]

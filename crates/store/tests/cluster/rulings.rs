@@ -9,11 +9,11 @@ use crate::damage::{record_with, zero};
 use crate::harness::{Cluster, until};
 use crate::writer::Writer;
 
-fn filed(seal: Seal) -> Seal {
+pub fn filed(seal: Seal) -> Seal {
     Seal { filing: Filing { cohort: Some(Cohort::of(5, &[])), heeded: 0 }, ..seal }
 }
 
-async fn doubt(writer: &mut Writer, serial: u64, host: &str, cause: Doubt) {
+pub async fn doubt(writer: &mut Writer, serial: u64, host: &str, cause: Doubt) {
     let change = Change::Add { host: host.into(), cause, detail: "a detail".into() };
     let rulings = vec![Ruling { sealer: 1, batches: 0..=9, silent: None, except: Vec::new(), change }];
     let decree = Decree { author: 1, serial, since_unix_us: 0, rulings };

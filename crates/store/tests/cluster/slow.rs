@@ -132,7 +132,9 @@ async fn traces_whose_bodies_a_restore_lacks_are_given_up_and_spoil_no_search() 
         cluster.settle().await;
     }
     let mut writer = cluster.writer();
+    writer.is_counted = true;
     store_apart(&cluster, &mut writer).await;
+    cluster.await_ledger([writer.stored.len(), 0]).await;
     cluster.settle().await;
     for node in 0..4 {
         cluster.crash(node).await;
@@ -161,6 +163,7 @@ async fn traces_whose_bodies_a_restore_lacks_are_given_up_and_spoil_no_search() 
         }
     }
     assert_eq!(kept + lost.len(), writer.stored.len());
+    cluster.await_ledger([kept, lost.len()]).await;
     let trace = lost.into_iter().find(|trace| trace.shard(4) as usize != shard).unwrap();
     cluster.stop(1).await;
     cluster.run(1);

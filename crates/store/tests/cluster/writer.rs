@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use backtrail_model::{
-    Attempt, Class, Epoch, Headline, HostId, HostInfo, OpenTriggers, Seal, Source, SpanGroup, Ticket, TraceId,
+    Attempt, Class, Epoch, Headline, HostId, HostInfo, OpenTriggers, Seal, Source, SpanGroup, StoredBy, Ticket,
+    TraceId, TriggerId,
 };
 use backtrail_node::{Node, NodeConfig, Role};
 use backtrail_store_client::StoreClient;
@@ -40,7 +41,8 @@ impl Writer {
             (client, AbortOnDropHandle::new(tokio::spawn(listening)))
         });
         let ([node, _], _listeners) = (nodes, [listener, rival_listener]);
-        Self { node, client, replies, rival, collecting, unheard, _listeners, next: 1, stored: BTreeMap::new() }
+        let (is_counted, stored) = <_>::default();
+        Self { node, client, replies, rival, collecting, unheard, _listeners, next: 1, is_counted, stored }
     }
 }
 
@@ -100,6 +102,8 @@ pub struct Writer {
     pub unheard: watch::Sender<Arc<Unheard>>,
     _listeners: [AbortOnDropHandle<()>; 2],
     pub next: u64,
+    /// Its seals name a trigger, so that the ledger counts them.
+    pub is_counted: bool,
     /// Each acknowledged trace, and the name of the span that won.
     pub stored: BTreeMap<TraceId, String>,
 }
@@ -113,6 +117,7 @@ impl Writer {
     /// A first seal of a new trace, with one span named after its ticket.
     pub fn seal(&mut self) -> Seal {
         self.next += 1;
+        let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence: self.next };
         Seal {
             trace: u128::from(self.next).into(),
             attempt: Attempt { sealer: 1, ticket: Ticket(self.next) },
@@ -126,7 +131,7 @@ impl Writer {
             watched_until_unix_us: 0,
             trigger_count: Default::default(),
             headline: Headline { spans: 1, ..Default::default() },
-            stored_by: None,
+            stored_by: self.is_counted.then_some(StoredBy { id, class: Class::Error }),
             round: None,
             filing: Default::default(),
             is_correction: false,
