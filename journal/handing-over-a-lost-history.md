@@ -54,5 +54,6 @@ It lists the last gaps of both histories, so one can name a host whose spans the
 
 **The pair.** Waiting for the unreadable disk stalls the group and refuses errors. Noting a loss would turn every `unknown` into `maybe_lost` after any such reboot, and the cold start already puts a caveat on them.
 So the pair goes on, and the commits come back when the disk reads again. If it never does, both copies are gone.
+The test with the fleet's log found one more bug. A node that could not open one replica reported no capacity, so a pair's other shards refused errors as `store_full` until the mend. It now does that only if every group can spare it.
 
 **Tests.** `crates/store/tests/cluster/salvage.rs`. The handover to 0.7.0 was run by hand, with its real programs as the two returning nodes. No test hands over a head whose body is in another shard, or a pack with a damaged block.

@@ -26,7 +26,7 @@ const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
 /// Files that have been damaged or unreadable for this long are given up, if other replicas have all that is committed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
-/// Tries until the replica opens. Meanwhile the node reports no capacity, and answers from the other replicas.
+/// Tries until the replica opens. Meanwhile the node answers from the other replicas, and reports no capacity if it can be spared.
 /// It fails only on files that waiting cannot help, such as those of another format.
 pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replica>> {
     let began = Instant::now();
@@ -53,13 +53,23 @@ pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replic
         if error.raw_os_error().is_none() && !is_damage {
             return Err(error);
         }
-        context.set_writable(group, false);
-        throttled!(error, group, %error, "cannot open a replica, so the other store nodes go on without this one");
+        // A group that needs a node with no capacity refuses traces for good, so only a disk that takes no writes may cause that.
+        let dir = context.data_dir.clone();
+        let stays = !can_be_spared(context) && blocking(move || disk::check_writable(&dir, 0)).await.is_ok();
+        context.set_writable(group, stays);
+        throttled!(error, group, %error, "cannot open a replica, so the other store nodes go on without it");
         if is_damage && began.elapsed() > GIVE_UP_AFTER && mend(context, group).await.is_some() {
             context.metrics.repairs.inc();
         }
         beat::next(BEAT * 4).await;
     }
+}
+
+/// Whether each of this node's groups has two other nodes that answer.
+fn can_be_spared(context: &Context) -> bool {
+    let is_other = |node: &&String| **node != context.address && context.view.peer(node).fresh().is_some();
+    let spares = |nodes: &Vec<String>| !nodes.contains(&context.address) || nodes.iter().filter(is_other).count() >= 2;
+    context.view.layout().is_none_or(|layout| layout.places.iter().all(spares))
 }
 
 /// Empties the folder if other replicas have all that it may have committed. Otherwise its log may be the only one with
