@@ -66,6 +66,9 @@ pub struct RosterEntry {
     /// As in its last [`HostStatus`]. A change in this alone makes no new roster.
     #[serde(default, with = "Since::<11>")]
     pub means_to_stay: bool,
+    /// When the roster took its present or last stay. Zero if that is not known.
+    #[serde(default, with = "Since::<12>")]
+    pub listed_unix_ms: u64,
 }
 
 impl RosterEntry {

@@ -23,6 +23,8 @@ pub struct Host {
     pub pool: Option<Memory>,
     /// What its agent keeps on disk: the last pool's epoch, and that pool's lineage.
     pub last_pool: Option<(Epoch, Lineage)>,
+    /// Likewise, the stays that it keeps for coordinators.
+    pub kept_stays: Vec<u8>,
     pub wake: Time,
     pub paused_until: Time,
     /// Its agent is not started again before this time.
@@ -62,6 +64,7 @@ impl Host {
             agent: None,
             pool: None,
             last_pool: None,
+            kept_stays: Vec::new(),
             wake: NEVER,
             paused_until: 0,
             down_until: 0,
@@ -93,6 +96,7 @@ impl Host {
         let lineage = self.last_pool.map_or(Lineage::Unbroken, follows);
         self.last_pool = Some((machine.epoch, lineage));
         agent.set_lineage(lineage);
+        agent.restore_stays(&self.kept_stays, clocks(machine, now));
         agent.set_rules(Rules::parse(RULES).expect("the rules are valid"));
         machine.staging.agent_is_away = false;
         self.introduced.clear();
@@ -100,6 +104,9 @@ impl Host {
     }
 
     pub fn kill(&mut self, machine: &mut Machine) {
+        if let Some(stays) = self.agent.as_mut().and_then(Agent::take_unsaved_stays) {
+            self.kept_stays = stays;
+        }
         self.pool = self.agent.take().map(Agent::into_memory).or(self.pool.take());
         machine.staging.agent_is_away = true;
         self.wake = NEVER;

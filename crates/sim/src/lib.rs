@@ -19,6 +19,8 @@ mod overload_tests;
 mod recording;
 mod scenario;
 mod staging;
+#[cfg(test)]
+mod stay_tests;
 mod store;
 mod truth;
 mod workload;

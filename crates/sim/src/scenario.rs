@@ -85,6 +85,8 @@ pub enum FaultKind {
     MuteCoordinator,
     StopStore,
     CutOffStore,
+    /// The coordinator and the hosts from this one on reach only each other.
+    CutOffZone,
     /// Store requests are applied twice, late, and out of order.
     FlakyStore,
     FillStore(Class),

@@ -20,7 +20,9 @@ mod manual;
 mod refused;
 mod revivable;
 mod roster;
+mod running;
 mod sealers;
+mod stays;
 #[cfg(test)]
 mod tests;
 mod thresholds;
@@ -50,7 +52,7 @@ pub use self::refused::{Filed, Refusals, Row, Sifted, sift};
 pub use self::thresholds::Thresholds;
 
 /// A host that has left or been removed is forgotten after this long. One that is only silent may still be serving.
-const FORGET_MS: u64 = 7 * 24 * 3_600_000;
+const FORGET_MS: u64 = backtrail_wire::stays::REMEMBERED_MS;
 /// Each listed host costs every roll call and every open trace a little, and an inventory can name hosts that do not exist. So one
 /// entry stands for the expected hosts beyond the first number, and one for the excused hosts beyond the second.
 const MOST_EXPECTED_LISTED: usize = 1024;
@@ -78,6 +80,10 @@ pub struct Fleet {
     settled: VecDeque<u64>,
     #[serde(default, with = "backtrail_model::version::Since::<10>")]
     lessons: lessons::Lessons,
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    late_stays: stays::LateStays,
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    running: running::Running,
     /// A snapshot holds them after the rest.
     #[serde(skip)]
     pub(crate) books: Books,
@@ -109,6 +115,8 @@ struct Host {
     /// At most one for each of its pools, with its time of day.
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     goodbyes_unix_ms: Vec<(SettledGoodbye, u64)>,
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    stay: stays::Stay,
 }
 
 impl Host {
@@ -156,6 +164,9 @@ impl Fleet {
             self.deregister(id);
             self.hosts.entry(id).and_modify(|host| host.has_left_for_good = sync.left_for_good.contains(&id));
         }
+        sync.stays.iter().for_each(|stay| self.take_stay(stay));
+        sync.settled_stays.iter().for_each(|(number, sealers)| self.late_stays.settle(*number, sealers));
+        self.running.change(&sync.running, self.clock_ms);
         sync.settled_goodbyes.iter().for_each(|settled| self.settle_goodbye(settled));
         sync.manual_outcomes.iter().for_each(|(id, outcome)| self.settle(id.sequence, *outcome));
         self.lessons.save(&sync.lessons, unix_ms.saturating_mul(1000));
@@ -163,13 +174,15 @@ impl Fleet {
             self.expire();
             self.follow_inventory(unix_ms);
             self.absences.forget_old(self.clock_ms);
+            self.late_stays.forget_old(self.clock_ms);
+            self.forget_lost_visits();
         }
     }
 
     /// Returns whether the host was in the fleet. This moment dates its departure, since its last report may not have come.
     fn deregister(&mut self, id: HostId) -> bool {
         let Some(host) = self.hosts.get_mut(&id).filter(|host| !host.deregistered) else { return false };
-        (host.deregistered, host.heard_clock_ms) = (true, self.clock_ms);
+        (host.deregistered, host.heard_clock_ms, host.stay.left_unix_ms) = (true, self.clock_ms, self.synced_unix_ms);
         self.roster_changes += 1;
         true
     }
@@ -202,7 +215,9 @@ impl Fleet {
     /// Whether [`Fleet::sync`] would do more than move the clock by under a second.
     pub fn is_news(&self, sync: &Sync, unix_ms: u64) -> bool {
         let items = sync.registered.len() + sync.departed.len() + sync.statuses.len() + sync.manual_outcomes.len();
-        items + sync.lessons.len() + sync.settled_goodbyes.len() > 0 || unix_ms.abs_diff(self.synced_unix_ms) >= 1000
+        let settled = sync.settled_goodbyes.len() + sync.settled_stays.len();
+        items + settled + sync.lessons.len() + sync.stays.len() + sync.running.len() > 0
+            || unix_ms.abs_diff(self.synced_unix_ms) >= 1000
     }
 
     /// Whether the sync registers a pool that is not its host's present one.
@@ -226,6 +241,9 @@ impl Fleet {
             return;
         }
         self.absences.hear(id, host, host.info.epoch != info.epoch, (self.clock_ms, self.synced_unix_ms));
+        if before.is_none() || host.deregistered {
+            host.stay.list(self.synced_unix_ms);
+        }
         if host.deregistered && !host.has_said_goodbye(&self.books) {
             self.absences.hear_removed(id, host, (self.clock_ms, self.synced_unix_ms));
         }

@@ -10,6 +10,7 @@ pub mod notes;
 pub mod positional;
 pub mod repeats;
 pub mod routes;
+pub mod stays;
 pub mod store;
 pub mod tagged;
 pub mod uplink;

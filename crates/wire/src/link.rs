@@ -131,6 +131,9 @@ pub enum ToCoordinator {
     /// Follows a link's first `Hello`: the last [`ToAgent::Memo`] from any coordinator, or no bytes.
     #[serde(serialize_with = "backtrail_model::version::Since::<11>::variant")]
     Memo(Bytes),
+    /// What it keeps by [`ToAgent::KeepStay`]: all after a link's first `Hello`, and then each that is news.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Stays(Vec<crate::stays::KeptStay>),
 }
 
 /// What a restored pool had counted under its old epoch when it took a new one.
@@ -154,26 +157,9 @@ pub struct Hello {
     pub copy_ends_at_ms: Option<u64>,
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub lineage: Lineage,
-    /// From this agent's first [`ToAgent::Welcome`] until it first knew that the store had its pool, or else until now.
+    /// It knows [`ToAgent::KeepStay`].
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
-    pub unlisted_ms: Option<std::ops::Range<u64>>,
-    /// What it keeps by [`ToAgent::Newcomer`]. An agent that gives `None` does not know that message.
-    #[serde(default, with = "backtrail_model::version::Since::<12>")]
-    pub newcomers: Option<Vec<HostInfo>>,
-}
-
-/// News of a host that has joined while the store was away.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Newcomer {
-    /// The agent tells each new link of this registration.
-    Keep(Box<HostInfo>),
-    /// The store has the host, or it has left.
-    Forget(backtrail_model::HostId),
-}
-
-impl Newcomer {
-    /// By one agent.
-    pub const MOST_KEPT: usize = 1024;
+    pub keeps_stays: bool,
 }
 
 /// What a host knows of its pools before the present one, which no coordinator need have heard of.
@@ -517,8 +503,12 @@ pub enum ToAgent {
     /// What the coordinator knows of the store, signed. The agent keeps it unread, for coordinators that start later.
     #[serde(serialize_with = "backtrail_model::version::Since::<11>::variant")]
     Memo(Bytes),
+    /// The agent keeps it on disk, and tells every other link of it.
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
-    Newcomer(Newcomer),
+    KeepStay(Box<crate::stays::KeptStay>),
+    /// The store has been told of this host's stay.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    ForgetStay(HostId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -168,9 +168,28 @@ pub struct Sync {
     /// Pools that seem to be lost, and that the roster lacks. Each only gets a stretch in the ledger, and may still register.
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub unregistered_pools: Vec<(HostId, Epoch)>,
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub stays: Vec<crate::stays::ToldStay>,
+    /// By a late stay's number, more processes for its [`settled_for`](crate::stays::LateStay::settled_for).
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub settled_stays: Vec<(u64, Vec<u64>)>,
+    /// Visits that have long been running, and those of them that no longer are, in order.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub running: Vec<(RunningVisit, bool)>,
     /// It travels beside the rest, and is left out of the fleet's log.
     #[serde(skip)]
     pub vitals: Vitals,
+}
+
+/// A stored trace whose last seal shows a visit as running, and that visit's pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunningVisit {
+    pub trace: TraceId,
+    pub pool: backtrail_model::Crumb,
+}
+
+impl RunningVisit {
+    pub const MOST_IN_A_POOL: usize = 4096;
 }
 
 /// A pool's goodbye, and the coordinator processes whose watches it is known to have kept until then.
@@ -208,6 +227,9 @@ pub struct Vitals {
     /// Its rounds whose watch has not ended.
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub watched_rounds: std::ops::Range<u64>,
+    /// The [`Succession::id`] with which it last got [`Synced::running`].
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub succeeded_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -253,6 +275,11 @@ pub struct Synced {
     pub watched_rounds: Vec<(u64, std::ops::Range<u64>)>,
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub clock_step: ClockStep,
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub late_stays: Vec<crate::stays::LateStay>,
+    /// Once with each succession: the visits that [`Sync::running`] has listed.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub running: Vec<RunningVisit>,
 }
 
 /// The median of the wall clocks of a coordinator's hosts.

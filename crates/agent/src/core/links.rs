@@ -350,6 +350,7 @@ impl Agent {
         let link = &mut self.links[link];
         (link.up, link.up_since_ms, link.quiet_ms) = (true, now.ms, now.ms);
         link.out.push(hello);
+        link.out.extend(self.reports.stays.message(now.ms));
         link.out.extend(self.stopping.is_some().then_some(ToCoordinator::Checkpoint(None)));
         if link.silent_ms.is_some() {
             link.silent_ms = Some(now.ms);

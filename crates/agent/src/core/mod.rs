@@ -14,7 +14,7 @@ mod former_statuses;
 mod handover;
 mod ingest;
 mod inquiries;
-mod joining;
+mod kept_stays;
 mod links;
 mod long_visits;
 mod losses;
@@ -362,12 +362,9 @@ impl Agent {
             ToAgent::Covered { trace, triggers } => self.note_covered(trace, &triggers),
             ToAgent::Allow { trace, ticket, allowance } => self.allow(link, trace, ticket, allowance),
             ToAgent::HadExporters { delay_ms } => drop(self.ingest(now, &Batch::new(Feed::Exporter { delay_ms }))),
-            ToAgent::Welcome => {
-                self.reports.joining.note_welcome(now.ms);
-                self.send_pong(link);
-            }
-            ToAgent::Reported { .. } => self.note_listed(now),
-            ToAgent::Newcomer(news) => self.reports.joining.take(news),
+            ToAgent::Welcome => self.send_pong(link),
+            ToAgent::KeepStay(stay) => self.keep_stay(link, *stay),
+            ToAgent::ForgetStay(id) => self.reports.stays.forget(id),
             ToAgent::Thresholds(thresholds) => {
                 for (trace, cause) in self.judge.set_thresholds(thresholds, now.ms) {
                     self.fire(trace, Class::Slow, now.unix_us, cause, b"");
@@ -393,7 +390,11 @@ impl Agent {
             ToAgent::Shedding(from) => self.links[link].shed_from = from,
             ToAgent::Rejected(_) | ToAgent::Superseded => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
-            ToAgent::Pong | ToAgent::Memo(_) | ToAgent::Beat { .. } | ToAgent::HeardOf { .. } => {}
+            ToAgent::Pong
+            | ToAgent::Memo(_)
+            | ToAgent::Beat { .. }
+            | ToAgent::HeardOf { .. }
+            | ToAgent::Reported { .. } => {}
             ToAgent::LostEntries(lost) => self.note_lost_entries(link, lost),
             ToAgent::ClusterVersion(version) => self.changes.any |= self.pool.journal.raise_version(version),
             ToAgent::Question(question) => self.take_question(link, &question),

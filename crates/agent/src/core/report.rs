@@ -25,7 +25,7 @@ const POOL_BYTES_FOR_EACH_REFUSAL: usize = 512;
 #[derive(Debug, Default)]
 pub struct Reports {
     hello: Hello,
-    pub joining: super::joining::Joining,
+    pub stays: super::kept_stays::KeptStays,
     /// `hello` may no longer be right.
     pub info_stale: bool,
     /// The last status that was sent, when, and on which link.
@@ -188,13 +188,8 @@ impl Agent {
         self.reports.hello.lineage = lineage;
     }
 
-    /// A coordinator says that the store has this pool.
-    pub fn note_listed(&mut self, now: super::Now) {
-        self.reports.joining.note_listed(now.ms);
-    }
-
     pub(super) fn hello(&self) -> ToCoordinator {
-        ToCoordinator::Hello(Box::new(self.reports.joining.added_to(self.reports.hello.clone(), self.now.ms)))
+        ToCoordinator::Hello(Box::new(self.reports.hello.clone()))
     }
 
     /// Tells every coordinator of a change in the host's registration.
@@ -219,7 +214,7 @@ impl Agent {
             stock_services,
             copy_ends_at_ms: self.totals.copy_ends_ms,
             lineage: self.reports.hello.lineage,
-            ..Hello::default()
+            keeps_stays: true,
         };
         if hello != self.reports.hello {
             self.reports.hello = hello;

@@ -10,7 +10,7 @@ use backtrail_wire::uplink::Sender;
 
 use super::beat::Beat;
 use super::drain::Drain;
-use super::memo_file::MemoFile;
+use super::kept_file::KeptFiles;
 use super::mesh::{Event, Mesh};
 use super::progress_file::ProgressFile;
 use super::rules_file::RulesFile;
@@ -29,7 +29,7 @@ pub struct Host {
     pub drain: Drain,
     pub mesh: Mesh,
     tier_file: TierFile,
-    memo_file: MemoFile,
+    kept: KeptFiles,
     pub progress: ProgressFile,
     pub rules: Option<RulesFile>,
     /// A coordinator has said that the pool needs a new epoch.
@@ -52,11 +52,12 @@ impl Host {
         drain: Drain,
         mut mesh: Mesh,
         tier_file: TierFile,
-        memo_file: MemoFile,
+        kept: KeptFiles,
         progress: ProgressFile,
         rules: Option<RulesFile>,
     ) -> Self {
         agent.set_tier(tier_file.saved.clone());
+        agent.restore_stays(&kept.stays.read(), super::now());
         mesh.set_tier(agent.tier());
         let sender = Sender::on_machine(vec![backtrail_node::machine_name().into(), agent.own_name().into()]);
         let (codec, warned) = (Codec::default(), (agent.status(), 0));
@@ -66,7 +67,7 @@ impl Host {
             drain,
             mesh,
             tier_file,
-            memo_file,
+            kept,
             progress,
             rules,
             is_superseded: false,
@@ -170,6 +171,7 @@ impl Host {
         self.agent.advance(now);
         std::mem::swap(&mut self.agent.piece_buffers, &mut self.sender.buffers);
         self.progress.update(&self.agent);
+        self.agent.take_unsaved_stays().into_iter().for_each(|stays| self.kept.stays.save(stays.into()));
         let ended = super::now();
         self.agent.note_pings_left(ended.ms);
         self.send(ended);
@@ -190,9 +192,9 @@ impl Host {
         match event {
             Event::Up => {
                 self.agent.link_up(now, place);
-                self.agent.output(place).push(ToCoordinator::Memo(self.memo_file.read()));
+                self.agent.output(place).push(ToCoordinator::Memo(self.kept.memo.read()));
             }
-            Event::Message(ToAgent::Memo(memo)) => self.memo_file.save(memo),
+            Event::Message(ToAgent::Memo(memo)) => self.kept.memo.save(memo),
             Event::Down => self.agent.link_down(now, place),
             Event::Message(ToAgent::Rejected(reason)) => {
                 throttled!(error, ?reason, "a coordinator rejects this agent");
@@ -203,10 +205,7 @@ impl Host {
             Event::Message(ToAgent::HeardOf { transaction }) => {
                 self.is_rewound |= transaction > self.told.at_most(id);
             }
-            Event::Message(ToAgent::Reported { sequence }) => {
-                self.is_rewound |= !self.told.may_have_sent(sequence);
-                self.agent.note_listed(now);
-            }
+            Event::Message(ToAgent::Reported { sequence }) => self.is_rewound |= !self.told.may_have_sent(sequence),
             Event::Message(message) => {
                 if matches!(message, ToAgent::Pong | ToAgent::Ping) {
                     self.tell_progress(id);

@@ -7,10 +7,10 @@ mod drain;
 mod exporters;
 mod host;
 mod http;
+mod kept_file;
 mod light;
 mod lineage_file;
 mod link;
-mod memo_file;
 mod mesh;
 mod naming;
 mod pace;
@@ -41,8 +41,8 @@ use backtrail_otlp::Intake;
 use beat::Rhythm;
 use drain::Drain;
 use host::Host;
+use kept_file::KeptFiles;
 use lineage_file::LineageFile;
-use memo_file::MemoFile;
 use mesh::Mesh;
 use naming::Naming;
 use pace::Pace;
@@ -220,8 +220,8 @@ fn open_in(memory: Memory, config: &Config, node: &Node, trail_key: TrailKey) ->
     rules.into_iter().for_each(|rules| agent.set_rules(rules));
     let drain = Drain::open(&config.data_dir, &node.name, trail_key, &mut agent, &now).with_context(in_data_dir)?;
     let tier_file = TierFile::open(&config.data_dir, seeds);
-    let memo_file = MemoFile::open(&config.data_dir, lineage_file::lasting_path(config, "memo", &node.name));
-    Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), tier_file, memo_file, progress, rules_file))
+    let kept = KeptFiles::open(config, &node.name);
+    Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), tier_file, kept, progress, rules_file))
 }
 
 /// Why the agent stops.

@@ -7,6 +7,7 @@ use backtrail_wire::link::{FormerStatus, RollCall, ToAgent, ToCoordinator};
 use backtrail_wire::store::HostReport;
 
 use super::Coordinator;
+use crate::fleet::Latecomers;
 use crate::ids::{HostIndex, LinkId};
 use crate::intake::{Inbound, Intake, IntakeError, Read};
 use crate::part::{Sender, Senders};
@@ -60,14 +61,9 @@ impl Coordinator {
         let mut host = read.link.and_then(|link| self.links.host(link));
         for message in messages {
             match (message, read.link, host) {
-                (ToCoordinator::Hello(mut hello), Some(link), _) => {
+                (ToCoordinator::Hello(hello), Some(link), _) => {
                     let Common { settings, fleet, rounds, now, .. } = &mut self.common;
-                    let kept = hello.newcomers.as_mut().map(std::mem::take).unwrap_or_default();
                     let new = self.links.hello(link, *hello, settings.cluster_key, (fleet, rounds), *now);
-                    if let Some(keeper) = new.filter(|_| !kept.is_empty()) {
-                        self.newcomers.hand_in(keeper, kept, fleet);
-                        self.newcomers.adopt(fleet, rounds, *now);
-                    }
                     new.into_iter().for_each(|new| self.greet(new));
                     host = self.links.host(link);
                 }
@@ -112,6 +108,9 @@ impl Coordinator {
                     self.room.note_crowded_host(*now);
                 }
                 match answer.round >= RollCall::INHERITED {
+                    true if answer.round >= Latecomers::FIRST_ROUND => {
+                        self.latecomers.take_answer(&fleet[host], &answer, &mut rounds.rulings, *now)
+                    }
                     true => self.inherited.take_answer(fleet, &mut rounds.rulings, host, &answer, *now),
                     false => rounds.take_answer(fleet, host, &mut answer, *now),
                 }
@@ -141,6 +140,7 @@ impl Coordinator {
                 _ = self.answers.as_ref().map(|to| to.unbounded_send((fleet[host].id, *answer)))
             }
             ToCoordinator::Memo(memo) => self.memos.hand_in(host, fleet[host].generation, memo),
+            ToCoordinator::Stays(kept) => self.newcomers.hand_in(host, kept, fleet, *now),
             ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
             ToCoordinator::Pong { sent_at_ms, unix_us, stepped_ms } => {
                 fleet[host].take_pong(sent_at_ms, *now);

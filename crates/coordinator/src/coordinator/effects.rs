@@ -1,7 +1,7 @@
 //! Applying what a part has decided. The fleet may have changed since the snapshot on which it decided.
 
 use backtrail_wire::link::ToAgent;
-use backtrail_wire::store::StoreRequest;
+use backtrail_wire::store::{RunningVisit, StoreRequest};
 
 use super::Coordinator;
 use crate::fleet::{Fleet, Host, Revisit};
@@ -77,7 +77,8 @@ impl Coordinator {
                     }
                 }
                 Effect::Absent(hosts, trace) => self.absences.remember(hosts, [trace]),
-                Effect::Running(pool, trace) => self.absences.note_running(pool, trace),
+                Effect::Running(pool, trace) => self.absences.running.note(RunningVisit { trace, pool }, *now),
+                Effect::NothingRuns(trace) => self.absences.running.note_end(trace),
                 Effect::AwaitExport(trace, until) => self.absences.await_export(trace, until),
                 Effect::Revisit(trace, revisit) => self.absences.put_off(trace, revisit, *now),
                 Effect::Unanswered(query, trace) => self.unanswered.push((query, trace)),

@@ -72,6 +72,7 @@ pub struct Coordinator {
     names: Names,
     memos: memos::Memos,
     newcomers: crate::fleet::Newcomers,
+    latecomers: crate::fleet::Latecomers,
     answers: Option<inquiries::AnswerSink>,
     to_store: Vec<StoreRequest>,
     /// With the parts' figures as they were after their last turn.
@@ -93,6 +94,7 @@ impl Coordinator {
             names: Names::default(),
             memos: Default::default(),
             newcomers: Default::default(),
+            latecomers: crate::fleet::Latecomers::new(settings.sealer),
             answers: None,
             limit: Limit::new(settings.memory),
             common: Common { rounds: Rounds::new(&settings), settings, ..Common::default() },
@@ -186,6 +188,7 @@ impl Coordinator {
         self.stats.traces == 0
             && self.parts.iter().all(Berth::is_at_rest)
             && self.report.is_idle()
+            && !self.latecomers.is_asking()
             && self.common.fleet.outboxes.is_flushed()
             && self.common.rounds.rulings.is_idle()
     }
@@ -207,6 +210,7 @@ impl Coordinator {
         let part = match reply {
             StoreReply::Sync(synced) => return self.handle_synced(*synced),
             StoreReply::Ruled(serial) => return self.common.rounds.rulings.acknowledge(serial),
+            StoreReply::Watched(watched) if self.latecomers.is_reading() => return self.latecomers.take(watched),
             StoreReply::Watched(watched) => {
                 self.inherited.take(watched);
                 return self.inherited.sort(&mut self.absences, &mut self.common);
@@ -234,8 +238,13 @@ impl Coordinator {
             self.common.fleet.broadcast(&ToAgent::ClusterVersion(cluster_version));
         }
         self.merger.load(thresholds, unix_ms);
+        self.report.succeeded_id = succession.as_ref().map(|succession| succession.id);
+        self.absences.running.inherit(synced.running, self.common.now);
+        let live = Vec::from_iter(synced.watched_rounds.iter().map(|&(sealer, _)| sealer));
         self.inherited.peers.note(synced.watched_rounds, self.common.now);
-        self.to_store.extend(self.inherited.succeed(succession, self.report.sent_at()..self.common.now));
+        if !self.latecomers.is_reading() {
+            self.to_store.extend(self.inherited.succeed(succession.clone(), self.report.sent_at()..self.common.now));
+        }
         if tier.version > self.tier.version {
             self.common.fleet.broadcast(&ToAgent::Tier(tier.clone()));
             (self.weight, self.tier) = (tier.weight(self.common.settings.identity.id()), tier);
@@ -250,8 +259,14 @@ impl Coordinator {
             if fleet.roster_version == 0 {
                 self.entries.expect(&roster, fleet, *now);
             }
+            let (is_first, listed) = (fleet.roster_version == 0, fleet.newly_listed(&roster));
             fleet.load_roster(version, roster, *now);
-            self.newcomers.adopt(fleet, rounds, *now);
+            self.latecomers.note_listed(listed.into_iter().filter(|_| !is_first), fleet, *store_clock, *now);
+        }
+        self.latecomers.note_late(synced.late_stays, (live, succession), fleet, (*store_clock, *store_step), *now);
+        self.newcomers.relieve_keepers(fleet);
+        if self.newcomers.has_stranger(fleet) {
+            fleet.stalled_at = fleet.stalled_at.max(Some(*now));
         }
         if fleet.stalled_at.take_if(|stalled_at| self.report.sent_at() >= *stalled_at).is_some() {
             rounds.catch_up_all(fleet, *now);

@@ -37,6 +37,7 @@ pub(crate) struct Report {
     /// The API triggers that the store has handed over and still shows as pending.
     manual_taken: BTreeSet<TriggerId>,
     pub lessons_read: u64,
+    pub succeeded_id: Option<u64>,
     /// The store has no room for refusals, so statuses go without them and their hosts repeat them.
     pub holds_back_refusals: bool,
     is_in_flight: bool,
@@ -147,6 +148,7 @@ impl Report {
             thresholds: thresholds(),
             lessons_read: self.lessons_read,
             awaited_since_unix_ms: common.rounds.awaited_hosts(fleet).map(dated).collect(),
+            succeeded_id: self.succeeded_id,
             watched_rounds: common.rounds.watched(),
         };
         let has_left_for_good =
@@ -166,6 +168,7 @@ impl Report {
             left_for_good: vitals.goodbyes.iter().map(|&(id, ..)| id).filter(has_left_for_good).collect(),
             settled_goodbyes: self.settled_goodbyes.extract_if(.., |settled| may_leave(settled.host)).collect(),
             vitals,
+            ..Sync::default()
         })))
     }
 

@@ -48,7 +48,12 @@ impl Coordinator {
         self.take_turns_and_sweep();
         let unix_ms = self.common.store_clock.remote_us(now, now) / 1000;
         let sync = self.report.tick(&self.common, &self.delay, &self.tier, || self.merger.to_save(unix_ms));
-        self.to_store.extend(sync);
+        if let Some(StoreRequest::Sync(mut sync)) = sync {
+            sync.stays = self.newcomers.tell(&self.common.fleet, self.common.store_clock, now);
+            sync.settled_stays = self.latecomers.take_settled();
+            sync.running = self.absences.running.take_changes(now);
+            self.to_store.push(StoreRequest::Sync(sync));
+        }
     }
 
     fn do_chores(&mut self) {
@@ -81,13 +86,22 @@ impl Coordinator {
         rounds.review_notes(fleet, settings, &self.tier, *now);
         self.inherited.tick(fleet, &mut rounds.rulings, settings.cluster_key, *now);
         self.report.settled_goodbyes.append(&mut self.inherited.settled_goodbyes);
+        self.latecomers.tick(fleet, &mut rounds.rulings, settings.cluster_key, (*store_clock, *store_step), *now);
+        // A latecomer's gap must be in the store before any other host's is lifted.
+        rounds.rulings.holds_lifts = !self.newcomers.is_empty() || self.latecomers.is_asking();
         if let Some(mut decree) = rounds.rule(fleet, *store_clock, *now) {
             Arc::make_mut(&mut decree).since_unix_us = store_step.least_reading_us(decree.since_unix_us);
             self.absences.note_decree(&decree);
             self.to_store.push(StoreRequest::Rule(decree));
         }
         rounds.rulings.take_unsettled().for_each(|(hosts, traces)| self.absences.remember(hosts, traces));
-        self.to_store.extend(self.inherited.read_back(fleet, *store_clock, *now));
+        // One reading of seals is in flight at a time, since its answer does not say whose it is.
+        if !self.inherited.is_reading() {
+            self.to_store.extend(self.latecomers.read(*store_clock, *store_step, *now));
+        }
+        if !self.latecomers.is_reading() {
+            self.to_store.extend(self.inherited.read_back(fleet, *store_clock, *now));
+        }
         for (query, trace) in self.unanswered.drain(..) {
             self.parts[part_of_trace(trace, settings.parts)].input.replies.push(StoreReply::IsPending { query, trace });
         }
@@ -107,11 +121,12 @@ impl Coordinator {
         // Hosts forget in a few minutes, after which nothing can lift the gap. So an overload only slows these revisits.
         let (export_room, due_by) = if is_overloaded { (most.div_ceil(4), *now - DELIVERY) } else { (most, *now) };
         let export_room = if self.is_draining { 0 } else { export_room };
-        let lossy = rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..));
+        let lossy =
+            rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..)).chain(self.latecomers.doubted.drain(..));
         lossy.for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
         // Those that have only just fallen due can still be in time, so no backlog or overload keeps them from half of the room.
         let mut due = Vec::from_iter(self.absences.take_exported(*now - SILENCE..*now, export_room / 2));
-        let room = if has_room { most } else { due.len() };
+        let room = if has_room && !rounds.rulings.holds_lifts { most } else { due.len() };
         due.extend(self.absences.take_due(fleet, *now, room - due.len()));
         due.extend(rounds.rulings.unfiled.take_due(room - due.len()).map(|trace| (trace, Revisit::Search)));
         due.extend(self.absences.take_exported(LONG_AGO..due_by, export_room.saturating_sub(due.len())));

@@ -13,13 +13,12 @@ use backtrail_wire::store::Watched;
 use foldhash::HashSet;
 
 use super::inherited::watch_began_by;
+use super::running::Running;
 use super::{Fleet, Host, RemoteClock};
 use crate::time::{DEADLINE, DELIVERY, Instant, Micros, SILENCE};
 
 /// At 16 bytes each, 64 MB. Further traces keep their gaps, unless those of hosts that have expired can make way.
 pub(super) const MOST_TRACES: usize = 4_000_000;
-/// The traces with a running visit that are remembered for one pool. Nothing says here when a visit has ended.
-const MOST_RUNNING: usize = 4096;
 /// The hosts that have left whose traces are remembered. Most never return.
 const MOST_DEPARTED: usize = 1024;
 /// Past this many inherited traces, [futile](Absences::take_inherited) revisits get one in so many places.
@@ -71,8 +70,7 @@ pub(crate) struct Absences {
     /// The traces that were sealed before a first export was due, by when they are to be judged again. Their gap is true, so
     /// they are not counted in `len`.
     unwaited: BTreeSet<(Instant, TraceId)>,
-    /// By host and epoch tag, the latest traces that were sealed with a visit running in that pool.
-    running: BTreeMap<(HostId, u32), VecDeque<TraceId>>,
+    pub running: Running,
 }
 
 impl Absences {
@@ -92,31 +90,22 @@ impl Absences {
         }
     }
 
-    pub(crate) fn note_running(&mut self, pool: Crumb, trace: TraceId) {
-        let traces = self.running.entry((pool.host, pool.epoch_tag)).or_default();
-        if traces.len() == MOST_RUNNING {
-            traces.pop_front();
-        }
-        traces.push_back(trace);
-    }
-
     /// The end of a running visit may be among the records that the decree says a host has lost.
     pub(crate) fn note_decree(&mut self, decree: &Decree) {
         let lossy: BTreeSet<_> = decree.rulings.iter().filter_map(|ruling| ruling.change.added()).collect();
-        self.judge_running(|id, _| lossy.contains(&(id, Doubt::Evicted)));
+        self.judge_running(|pool| lossy.contains(&(pool.host, Doubt::Evicted)));
     }
 
     /// Only its pool offers the end of a running visit, so once that is gone nothing else would change the gap.
     fn note_lost_pools(&mut self, fleet: &Fleet) {
-        self.judge_running(|id, epoch_tag| {
-            fleet.get(id).is_none_or(|host| host.has_lost(epoch_tag) || host.departure.is_some())
+        self.judge_running(|pool| {
+            fleet.get(pool.host).is_none_or(|host| host.has_lost(pool.epoch_tag) || host.departure.is_some())
         });
     }
 
     /// Makes due the traces with a running visit in the chosen pools.
-    fn judge_running(&mut self, is_chosen: impl Fn(HostId, u32) -> bool) {
-        let chosen = self.running.extract_if(.., |&(id, epoch_tag), _| is_chosen(id, epoch_tag));
-        let traces: BTreeSet<TraceId> = chosen.flat_map(|(_, traces)| traces).collect();
+    fn judge_running(&mut self, is_chosen: impl Fn(Crumb) -> bool) {
+        let traces = self.running.take(is_chosen);
         self.len += traces.len();
         self.due.extend(traces);
     }

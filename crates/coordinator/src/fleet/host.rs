@@ -173,12 +173,14 @@ pub(crate) struct Host {
     pub(super) down_since: Instant,
     /// When this coordinator first knew of it.
     pub(super) admitted_at: Instant,
-    /// As in its `Hello`.
-    pub(super) unlisted_ms: Option<std::ops::Range<u64>>,
-    /// The watches that ended before it was admitted have been [dealt with](super::latecomers).
-    pub(super) is_met: bool,
+    /// When its present pool, in its present stay, first dialled this coordinator and was sent every watched round.
+    pub(super) met_at: Option<Instant>,
+    /// The store may lack that stay.
+    pub(super) is_unlisted: bool,
+    /// As in the roster.
+    pub(super) listed_unix_ms: u64,
     /// Its agent can be a [keeper](super::newcomers).
-    pub(super) keeps_newcomers: bool,
+    pub(super) keeps_stays: bool,
     pub clock: RemoteClock,
     pub(super) pool_made_at_ms: u64,
     /// When this coordinator first heard of a pool with that date, which the pool is therefore older than.
@@ -246,6 +248,10 @@ impl Host {
     /// Whether it is in the roster, or only silence has taken it out.
     pub(crate) fn may_return(&self) -> bool {
         self.departure.as_ref().is_none_or(|departure| departure.at == NEVER)
+    }
+
+    pub(super) fn has_said_goodbye(&self) -> bool {
+        self.departure.as_ref().is_some_and(|departure| departure.is_orderly)
     }
 
     /// Whether the roster shows that its pool has reported since the departure that is known here. It may have left again.
@@ -424,7 +430,7 @@ impl Host {
             joined_at: Some(self.admitted_at + DELIVERY),
             has_stock_sdk: self.info.uncounted,
             has_nothing_new: false,
-            has_said_goodbye: self.departure.as_ref().is_some_and(|departure| departure.is_orderly),
+            has_said_goodbye: self.has_said_goodbye(),
         }
     }
 

@@ -157,6 +157,10 @@ impl Inherited {
         Some(StoreRequest::Watched { live: live.clone(), during_unix_us: *since_unix_ms * 1000..u64::MAX })
     }
 
+    pub(crate) fn is_reading(&self) -> bool {
+        self.reading.is_some()
+    }
+
     /// Looks for stragglers, or reads the next slot in which a host that has returned was silent.
     pub(crate) fn read_back(&mut self, fleet: &mut Fleet, clock: RemoteClock, now: Instant) -> Option<StoreRequest> {
         let live = self.succession.as_ref().filter(|_| self.reading.is_none())?.live.clone();
@@ -437,7 +441,7 @@ impl Inherited {
 }
 
 /// The host's latest loss of each sort, with a time that it is no later than.
-fn losses(host: &Host, now: Instant) -> impl Iterator<Item = (Lost, Instant)> + use<> {
+pub(super) fn losses(host: &Host, now: Instant) -> impl Iterator<Item = (Lost, Instant)> + use<> {
     let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
     let dropped_at =
         farewell.and_then(|it| it.losses.dropped_at_ms).map(|at_ms| host.clock.latest(at_ms, now).instant());
@@ -453,7 +457,7 @@ fn losses(host: &Host, now: Instant) -> impl Iterator<Item = (Lost, Instant)> + 
     losses.into_iter().filter_map(|(lost, at)| Some((lost, at?)))
 }
 
-fn watch_began_unix_ms(until_unix_s: u64) -> u64 {
+pub(super) fn watch_began_unix_ms(until_unix_s: u64) -> u64 {
     (until_unix_s * 1000).saturating_sub(WATCH.0 as u64 / 1000)
 }
 

@@ -1,80 +1,358 @@
-//! The watches that ended before this coordinator knew of a host, which may have served during them.
+//! The seals whose watchers did not know of a host in time. That host answers for each of them, or is its gap.
 //!
-//! A host can run for long beside a coordinator that is cut off from the store, and so be in no roster.
+//! A host serves from the start of its [stay](backtrail_wire::stays), and a watcher may learn of that stay much later. The seals that
+//! were watched in between are read back from the store. Each sealer does that for its own seals, and the heir for those of the dead.
 //!
-//! | the round | the host |
+//! | the host | a seal gets |
 //! | --- | --- |
-//! | is in the log, and its watch ended after the host's pool was made | Is sent the round. |
-//! | has left the log, and its watch ended after some coordinator had welcomed the host | Has its gap in the round's seals. |
+//! | holds or has evicted its trace | A new verdict |
+//! | has lost records or a pool since the request can have begun | A gap for that loss |
+//! | does not answer | Its gap, and a new verdict when it is back |
 
-use std::collections::VecDeque;
-use std::ops::{Range, RangeInclusive};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
-use super::looks::TIME_TO_VOUCH;
-use super::{Fleet, Host, Rounds};
-use crate::rulings::{Loss, Lost};
-use crate::time::{Instant, Micros, WATCH, millis};
+use backtrail_model::{ClusterKey, Fingerprint, HostId, RosterEntry, Text, TraceId};
+use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
+use backtrail_wire::stays::{IN_TIME_MS, LateStay};
+use backtrail_wire::store::{StoreRequest, Succession, Watched};
 
-const RUN: Micros = millis(1000);
-/// At least a day's, in under 3 MB.
-const MOST_RUNS: usize = 86_400;
+use super::inherited::{losses, watch_began_unix_ms};
+use super::{Fleet, Host, RemoteClock, StoreStep};
+use crate::rulings::{Batch, Loss, Lost, Rulings};
+use crate::time::{DEADLINE, DELIVERY, HORIZON, Instant, LONG_AGO, Micros, WATCH, millis};
 
-/// When the rounds that have left the log were called, in runs of a second.
-#[derive(Clone, Debug, Default)]
-pub(super) struct DroppedRounds(VecDeque<(RangeInclusive<Instant>, Range<u64>)>);
+const IN_TIME: Micros = millis(IN_TIME_MS);
+/// The commits that are read at once. In a storm that is half a million seals.
+const SLOT: Micros = millis(10_000);
+const MOST_DOUBLINGS: u32 = 4;
+/// A host that another coordinator hears has this long to dial this one.
+const TIME_TO_DIAL: Micros = millis(5000);
+/// The seals that one call names at most, and those that all the hosts' calls name together.
+const SEALS_AT_ONCE: (usize, usize) = (50_000, 1_000_000);
 
-impl DroppedRounds {
-    pub(super) fn add(&mut self, number: u64, asked_at: Instant) {
-        match self.0.back_mut().filter(|(times, _)| asked_at - *times.start() < RUN) {
-            Some((times, numbers)) => (*times, numbers.end) = (*times.start()..=asked_at, number + 1),
-            None => self.0.push_back((asked_at..=asked_at, number..number + 1)),
+/// Some sealers' seals that one host has to answer for.
+#[derive(Debug)]
+struct Debt {
+    host: Text,
+    /// That of its late stay, if the store has one.
+    number: Option<u64>,
+    /// It concerns each watch that overlaps this time.
+    unknown: Range<Instant>,
+    sealers: Sealers,
+    /// The host gets no gap for its silence before then.
+    dials_by: Instant,
+    /// The link's generation and the round of a call that has no answer yet.
+    asked: Option<(u32, u64)>,
+    /// It has been met for the seals in hand.
+    is_met: bool,
+}
+
+#[derive(Debug)]
+enum Sealers {
+    Only(u64),
+    AllBut(Vec<u64>),
+}
+
+#[derive(Debug)]
+struct Seal {
+    trace: TraceId,
+    fingerprint: Fingerprint,
+    sealer: u64,
+    batch: Option<u64>,
+    /// It takes in the whole watch.
+    watched: Range<Instant>,
+}
+
+impl Sealers {
+    fn has(&self, sealer: u64) -> bool {
+        match self {
+            Self::Only(only) => *only == sealer,
+            Self::AllBut(others) => !others.contains(&sealer),
         }
-        self.0.drain(..self.0.len().saturating_sub(MOST_RUNS));
-    }
-
-    /// At least those that were called during that time, and when the first was.
-    fn called(&self, during: Range<Instant>) -> Option<(Range<u64>, Instant)> {
-        let first = self.0.partition_point(|(times, _)| *times.end() < during.start);
-        let end = self.0.partition_point(|(times, _)| *times.start() < during.end);
-        (first < end).then(|| (self.0[first].1.start..self.0[end - 1].1.end, *self.0[first].0.start()))
     }
 }
 
-impl Rounds {
-    /// Deals with each host's past once, as soon as its clock can date that.
-    pub(super) fn meet_latecomers(&mut self, fleet: &mut Fleet, now: Instant) {
-        let is_due = |host: &Host| !host.is_met && host.link.is_some() && host.clock.is_measured();
-        for index in Vec::from_iter(fleet.iter().filter(|(_, host)| is_due(host)).map(|(index, _)| index)) {
-            let host = &mut fleet[index];
-            let made_at = host.clock.earliest(host.pool_made_at_ms, now).instant();
-            // The pool was sent the rounds that were still watched when it dialled.
-            let unsent_until = self.first_asked_after(host.admitted_at - WATCH - TIME_TO_VOUCH);
-            host.rounds_unsent.extend(self.first_asked_after(made_at - WATCH)..unsent_until);
-            host.is_met = true;
-            self.doubt_dropped(host, now);
-            self.catch_up(fleet, index, now);
+impl Debt {
+    fn seals<'a>(&self, seals: &'a [Seal]) -> impl Iterator<Item = &'a Seal> {
+        let overlaps = |seal: &Seal| seal.watched.end >= self.unknown.start && seal.watched.start <= self.unknown.end;
+        seals.iter().filter(move |seal| overlaps(seal) && self.sealers.has(seal.sealer))
+    }
+
+    /// Gives the seals the host's gap. One that no ruling can name is judged again.
+    fn doubt<'a>(
+        &self,
+        seals: impl Iterator<Item = &'a Seal>,
+        (lost, at): (Lost, Instant),
+        rulings: &mut Rulings,
+        doubted: &mut Vec<TraceId>,
+    ) {
+        let mut batches: BTreeMap<(u64, u64), (Instant, Vec<TraceId>)> = BTreeMap::new();
+        for seal in seals {
+            let Some(number) = seal.batch else {
+                doubted.push(seal.trace);
+                continue;
+            };
+            let (asked_at, traces) = batches.entry((seal.sealer, number)).or_insert((seal.watched.start, Vec::new()));
+            *asked_at = seal.watched.start.min(*asked_at);
+            traces.push(seal.trace);
+        }
+        let loss = Loss { host: self.host.clone(), lost, at };
+        for ((sealer, number), (asked_at, traces)) in batches {
+            rulings.doubt(Batch { sealer, number, asked_at }, &loss, traces.into_iter());
+        }
+    }
+}
+
+/// One reading of the store, which serves all the debts that were known at its start.
+#[derive(Debug, Default)]
+struct Pass {
+    debts: Vec<Debt>,
+    /// It reads the commits from that moment backwards, since hosts are likeliest to hold the newest traces.
+    begins_at: Instant,
+    unread: Range<Instant>,
+    /// How often the slot has doubled, over time in which nothing was stored.
+    doublings: u32,
+    is_reading: bool,
+    read: std::vec::IntoIter<Watched>,
+    in_hand: Vec<Seal>,
+    /// A host that has not answered for those by then gets its gap, however well it is heard.
+    answers_by: Instant,
+    /// Those that it has met.
+    sealers: BTreeSet<u64>,
+    /// It follows another, for the seals that were then on their way.
+    is_second: bool,
+    /// That of the rulings, once all have been made.
+    mark: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Latecomers {
+    sealer: u64,
+    /// The other processes that sync.
+    peers: Vec<u64>,
+    /// The late stays that have been taken up, each by its number and with the succession for which it last was.
+    taken: BTreeMap<u64, Option<u64>>,
+    waiting: Vec<Debt>,
+    pass: Option<Pass>,
+    second_passes: VecDeque<Pass>,
+    settled: Vec<(u64, Vec<u64>)>,
+    calls: u64,
+    /// The traces to judge again, for the caller to take.
+    pub doubted: Vec<TraceId>,
+}
+
+impl Fleet {
+    /// The hosts whose stay is news in this roster, each with the time since when the roster has had it.
+    pub(crate) fn newly_listed(&self, roster: &[RosterEntry]) -> Vec<(Text, u64)> {
+        let known_unix_ms = |name| self.get(HostId::of(name)).map_or(0, |host| host.listed_unix_ms);
+        let new = roster.iter().filter(|entry| ![0, known_unix_ms(&entry.info.name)].contains(&entry.listed_unix_ms));
+        new.map(|entry| (entry.info.name.clone(), entry.listed_unix_ms)).collect()
+    }
+}
+
+impl Latecomers {
+    /// Its calls are numbered from here, well above those of [the heir](super::inherited).
+    pub(crate) const FIRST_ROUND: u64 = RollCall::INHERITED + (1 << 40);
+
+    pub(crate) fn new(sealer: u64) -> Self {
+        Self { sealer, ..Self::default() }
+    }
+
+    /// A coordinator that could not read the roster is late for the stays that began meanwhile.
+    pub(crate) fn note_listed(
+        &mut self,
+        listed: impl Iterator<Item = (Text, u64)>,
+        fleet: &Fleet,
+        store_clock: RemoteClock,
+        now: Instant,
+    ) {
+        for (host, unix_ms) in listed {
+            self.owe_own(host, None, store_clock.latest(unix_ms, now).instant()..now, now + TIME_TO_DIAL, fleet);
         }
     }
 
-    fn doubt_dropped(&mut self, host: &Host, now: Instant) {
-        let Some(unlisted_ms) = &host.unlisted_ms else { return };
-        let since = host.clock.earliest(unlisted_ms.start, now).instant();
-        let until = host.clock.latest(unlisted_ms.end, now).instant().min(host.admitted_at);
-        // No round leaves the log so soon after its watch.
-        let called = self.dropped.called(since - WATCH..until).filter(|_| until - since > TIME_TO_VOUCH);
-        let Some((numbers, asked_at)) = called else { return };
-        // A seal is filed under the round that closed it.
-        let closes = |round: &super::Round| round.stands_on.as_ref().is_some_and(|on| *on.start() < numbers.end);
-        let closing = self.log.iter().rposition(|round| closes(round));
-        let end = closing.map_or(numbers.end, |place| self.first + place as u64 + 1);
-        let loss = Loss { host: host.info.name.clone(), lost: Lost::Contact, at: now };
-        self.rulings.doubt_run(numbers.start..end, asked_at, loss);
+    /// Takes the store's late stays. `live` has the processes that sync, and a succession makes this one the heir of the others.
+    pub(crate) fn note_late(
+        &mut self,
+        stays: Vec<LateStay>,
+        (live, succession): (Vec<u64>, Option<Succession>),
+        fleet: &Fleet,
+        (clock, step): (RemoteClock, StoreStep),
+        now: Instant,
+    ) {
+        self.peers = live.iter().copied().filter(|&sealer| sealer != self.sealer).collect();
+        let taken = std::mem::take(&mut self.taken);
+        for LateStay { number, host, unlisted_unix_ms, was_heard, settled_for } in stays {
+            let began_at = clock.earliest(step.earliest(unlisted_unix_ms.start), now).instant();
+            let unknown = began_at..clock.latest(step.latest(unlisted_unix_ms.end), now).instant() + IN_TIME;
+            let (dials_by, heir_of) = (if was_heard { now + TIME_TO_DIAL } else { now }, taken.get(&number).copied());
+            if heir_of.is_none() && !self.owe_own(host.clone(), Some(number), unknown.clone(), dials_by, fleet) {
+                self.settled.push((number, vec![self.sealer]));
+            }
+            let succession = succession.as_ref().filter(|succession| heir_of.flatten() != Some(succession.id));
+            self.taken.insert(number, succession.map(|succession| succession.id).or(heir_of.flatten()));
+            if let Some(succession) = succession {
+                let sealers = Sealers::AllBut([&succession.live[..], &settled_for].concat());
+                let number = Some(number);
+                self.waiting.push(Debt { host, number, unknown, sealers, dials_by, asked: None, is_met: false });
+            }
+        }
     }
 
-    /// Takes in a host that only its keepers tell of. It has answered for no watch.
-    pub(super) fn meet_absent(&mut self, host: &mut Host, now: Instant) {
-        self.rewind(host, now);
-        let loss = Loss { host: host.info.name.clone(), lost: Lost::Contact, at: now };
-        self.doubt(self.watched(), host.id, &loss);
+    /// Returns whether this process was late. It has put its watches to a pool from when that dialled it.
+    fn owe_own(
+        &mut self,
+        host: Text,
+        number: Option<u64>,
+        mut unknown: Range<Instant>,
+        dials_by: Instant,
+        fleet: &Fleet,
+    ) -> bool {
+        let is_in_stay = |host: &&Host| host.link.is_some() || host.down_since + IN_TIME >= unknown.start;
+        let met_at = fleet.get(HostId::of(&host)).filter(is_in_stay).and_then(|host| host.met_at);
+        unknown.end = met_at.map_or(unknown.end, |met_at| met_at.min(unknown.end));
+        let (is_late, sealers) = (unknown.end - unknown.start > IN_TIME, Sealers::Only(self.sealer));
+        self.waiting.extend(is_late.then_some(Debt {
+            host,
+            number,
+            unknown,
+            sealers,
+            dials_by,
+            asked: None,
+            is_met: false,
+        }));
+        is_late
+    }
+
+    /// Whether some stored trace may still pass for complete without a latecomer.
+    pub(crate) fn is_asking(&self) -> bool {
+        !self.waiting.is_empty() || self.pass.as_ref().is_some_and(|pass| !pass.is_second)
+    }
+
+    pub(crate) fn is_reading(&self) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.is_reading)
+    }
+
+    /// Asks the store for the next slot, once every host has been asked about the last.
+    pub(crate) fn read(&mut self, clock: RemoteClock, step: StoreStep, now: Instant) -> Option<StoreRequest> {
+        if self.pass.is_none() {
+            let since = self.waiting.iter().map(|debt| debt.unknown.start - WATCH - DELIVERY).min();
+            let first = since.map(|since| Pass {
+                debts: self.waiting.split_off(0),
+                begins_at: now,
+                unread: since..now,
+                ..<_>::default()
+            });
+            self.pass = first.or_else(|| self.second_passes.pop_front_if(|pass| pass.begins_at <= now));
+        }
+        let pass = self.pass.as_mut().filter(|it| !it.is_reading && it.read.len() + it.in_hand.len() == 0)?;
+        if pass.unread.is_empty() {
+            return None;
+        }
+        let end_us = if pass.unread.end == pass.begins_at { u64::MAX } else { clock.remote_us(pass.unread.end, now) };
+        pass.unread.end = pass.unread.start.max(pass.unread.end - SLOT * (1 << pass.doublings));
+        // The slots overlap by more than the store's clock can seem to move between two of them.
+        let start_us = step.least_reading_us(clock.remote_us(pass.unread.end - millis(100), now));
+        let is_wanted = |&sealer: &u64| pass.debts.iter().any(|debt| debt.sealers.has(sealer));
+        let live = self.peers.iter().chain([&self.sealer]).copied().filter(|sealer| !is_wanted(sealer)).collect();
+        pass.is_reading = true;
+        Some(StoreRequest::Watched { live, during_unix_us: start_us..end_us })
+    }
+
+    pub(crate) fn take(&mut self, watched: Vec<Watched>) {
+        let Some(pass) = &mut self.pass else { return };
+        pass.doublings = if watched.is_empty() { MOST_DOUBLINGS.min(pass.doublings + 1) } else { 0 };
+        (pass.read, pass.is_reading) = (watched.into_iter(), false);
+    }
+
+    /// Puts the next seals to each host, or gives them its gap.
+    pub(crate) fn tick(
+        &mut self,
+        fleet: &mut Fleet,
+        rulings: &mut Rulings,
+        key: ClusterKey,
+        (clock, step): (RemoteClock, StoreStep),
+        now: Instant,
+    ) {
+        let Some(pass) = &mut self.pass else { return };
+        if pass.in_hand.is_empty() {
+            let seal = |Watched { trace, sealer, watch, batch, .. }| {
+                let began_unix_ms = watch_began_unix_ms(watch.until_unix_s);
+                // The time is rounded up to a second.
+                let start = clock.earliest(step.earliest(began_unix_ms), now).instant() - millis(1000);
+                let end = clock.latest(step.latest(began_unix_ms), now).instant() + WATCH;
+                Seal { trace, fingerprint: key.fingerprint(trace), sealer, batch, watched: start..end }
+            };
+            let most = (SEALS_AT_ONCE.1 / pass.debts.len()).clamp(1, SEALS_AT_ONCE.0);
+            pass.in_hand.extend(pass.read.by_ref().take(most).map(seal));
+            pass.sealers.extend(pass.in_hand.iter().map(|seal| seal.sealer));
+            for debt in &mut pass.debts {
+                debt.is_met = debt.seals(&pass.in_hand).count() == 0;
+            }
+            pass.answers_by = now + DELIVERY;
+        }
+        for debt in pass.debts.iter_mut().filter(|debt| !debt.is_met) {
+            let present = fleet.find(HostId::of(&debt.host)).filter(|&index| fleet[index].departure.is_none());
+            let answers = |host: &Host| host.link.is_some() && !fleet.is_silent(host, now) && now < pass.answers_by;
+            match present.filter(|&index| answers(&fleet[index])) {
+                Some(index) if debt.asked.is_some_and(|(generation, _)| generation == fleet[index].generation) => {}
+                Some(index) => {
+                    self.calls += 1;
+                    let round = Self::FIRST_ROUND + self.calls;
+                    let mut call = RollCall { round, is_last_look: true, ..RollCall::default() };
+                    call.asked[0] = debt.seals(&pass.in_hand).map(|seal| seal.fingerprint).collect();
+                    debt.asked = Some((fleet[index].generation, round));
+                    fleet.send(index, ToAgent::RollCall(Box::new(call)));
+                }
+                None if present.is_some() && now < debt.dials_by => {}
+                None => {
+                    debt.doubt(debt.seals(&pass.in_hand), (Lost::Contact, now), rulings, &mut self.doubted);
+                    (debt.asked, debt.is_met) = (None, true);
+                }
+            }
+        }
+        if pass.debts.iter().all(|debt| debt.is_met) {
+            pass.in_hand.clear();
+            if pass.unread.is_empty() && pass.read.len() == 0 && !pass.is_reading {
+                let mark = *pass.mark.get_or_insert(rulings.mark());
+                self.pass.take_if(|_| rulings.has_stored(mark)).into_iter().for_each(|pass| self.finish(pass));
+            }
+        }
+    }
+
+    fn finish(&mut self, pass: Pass) {
+        if !pass.is_second {
+            let begins_at = pass.begins_at + DELIVERY;
+            let unread = pass.begins_at - IN_TIME..begins_at;
+            return self.second_passes.push_back(Pass { begins_at, unread, is_second: true, mark: None, ..pass });
+        }
+        for Debt { number, sealers, .. } in pass.debts {
+            let met = BTreeSet::from_iter(pass.sealers.iter().copied().chain([self.sealer]));
+            self.settled.extend(number.map(|it| (it, met.into_iter().filter(|&it| sealers.has(it)).collect())));
+        }
+    }
+
+    pub(crate) fn take_answer(&mut self, host: &Host, answer: &RollAnswer, rulings: &mut Rulings, now: Instant) {
+        let Some(Pass { debts, in_hand, .. }) = &mut self.pass else { return };
+        let is_asked =
+            |debt: &&mut Debt| debt.asked == Some((host.generation, answer.round)) && debt.host == host.info.name;
+        let Some(debt) = debts.iter_mut().find(is_asked) else { return };
+        (debt.asked, debt.is_met) = (None, true);
+        let asked = Vec::from_iter(debt.seals(in_hand));
+        let held = Vec::from_iter(answer.hits.iter().filter_map(|&place| Some(asked.get(place as usize)?.trace)));
+        rulings.note_held(&held);
+        self.doubted.extend(held);
+        let forgot_at = answer.losses.forgot_at_ms.map_or(LONG_AGO, |at_ms| host.clock.latest(at_ms, now).instant());
+        for (lost, at) in losses(host, now).chain([(Lost::Forgotten, forgot_at)]) {
+            // A trigger may come a horizon after its request began.
+            let is_hit = |seal: &&Seal| at >= debt.unknown.start.max(seal.watched.start - HORIZON - DEADLINE);
+            debt.doubt(asked.iter().copied().filter(is_hit), (lost, at), rulings, &mut self.doubted);
+        }
+    }
+
+    /// As in [`Sync::settled_stays`](backtrail_wire::store::Sync::settled_stays).
+    pub(crate) fn take_settled(&mut self) -> Vec<(u64, Vec<u64>)> {
+        self.settled.drain(..).filter(|(_, sealers)| !sealers.is_empty()).collect()
     }
 }

@@ -47,7 +47,8 @@ impl Fleet {
     pub(super) fn hello(&mut self, index: HostIndex, hello: Hello, now: Instant) {
         let Hello { info, pool_made_at_ms, horizon_ms, stock_services, copy_ends_at_ms, lineage, .. } = hello;
         let host = &mut self[index];
-        (host.unlisted_ms, host.keeps_newcomers) = (hello.unlisted_ms, hello.newcomers.is_some());
+        host.keeps_stays = hello.keeps_stays;
+        host.is_unlisted |= host.stored_epoch.is_none() || host.is_listed_as_left || !host.may_return();
         host.is_registered &= host.info == info && host.departure.is_none();
         let has_said_goodbye = host.departure.take().is_some_and(|departure| departure.is_orderly);
         let after_goodbye =
@@ -157,6 +158,7 @@ impl Fleet {
         let has_left = entry.departed && !entry.may_be_serving;
         let is_same_departure = has_left && host.is_listed_as_left && host.stored_sequence == entry.status_sequence;
         (host.stored_sequence, host.is_listed_as_left) = (entry.status_sequence, has_left);
+        (host.is_unlisted, host.listed_unix_ms) = (host.is_unlisted && has_left, entry.listed_unix_ms);
         if let Some(report) = host.last_report(host.info.epoch).filter(|_| is_replaced) {
             self.send(index, report);
         }

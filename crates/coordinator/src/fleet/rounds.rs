@@ -16,7 +16,6 @@ use backtrail_wire::link::{Cursor, HOLD_MS, Pace, RollAnswer, RollCall, ToAgent}
 
 use super::closing::{Alert, Standing};
 use super::host::SentRound;
-use super::latecomers::DroppedRounds;
 use super::narrowing::Scope;
 use super::repeats::RecentRounds;
 use super::unkept::TIME_TO_ANSWER;
@@ -186,7 +185,6 @@ pub(crate) struct Rounds {
     pub notebook: Private<Notebook>,
     /// Hosts are asked for the notes of some slot.
     pub(super) is_following: bool,
-    pub(super) dropped: Private<DroppedRounds>,
     recent: Private<RecentRounds>,
     filling: Private<Vec<Entrant>>,
     unasked: Private<Option<Unasked>>,
@@ -355,7 +353,6 @@ impl Rounds {
         for host in fleet.hosts.iter_mut().filter(|host| host.duty() != host.watching.duty) {
             self.review_duty(host);
         }
-        self.meet_latecomers(fleet, now);
         self.end_watches(fleet, now);
         self.look_again(fleet, now);
         if self.awaits_late_work(fleet, now) {
@@ -375,7 +372,6 @@ impl Rounds {
             && (self.bytes > MOST_LOGGED_BYTES || self.first < needed_from)
         {
             self.bytes -= round.bytes();
-            self.dropped.add(self.first, round.asked_at);
             if needed_from <= self.first {
                 self.give_up_before(self.first + 1, fleet, now);
             }
@@ -396,7 +392,7 @@ impl Rounds {
         self.doubt_narrowed(host, Lost::Pool, now);
         host.rounds_unsent.extend(self.unvouched(host));
         host.watching = Default::default();
-        host.watching.unawaited_until = self.next_number();
+        (host.watching.unawaited_until, host.met_at) = (self.next_number(), Some(now));
     }
 
     /// Sends a host the rounds that it has not had, or answers them for one that has left.

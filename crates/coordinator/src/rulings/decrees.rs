@@ -1,7 +1,6 @@
 //! Gathering rulings into decrees for the store.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::ruling::{Change, Decree, HostSum, Ruling};
@@ -36,8 +35,6 @@ pub(super) struct Draft {
 pub(super) struct Decrees {
     /// For the next decree: each subject's batches, with their exceptions.
     drafts: BTreeMap<Arc<Subject>, BTreeMap<u64, Arc<[TraceId]>>>,
-    /// Likewise, rulings that are whole already.
-    runs: Vec<Ruling>,
     oldest_asked_at: Option<Instant>,
     /// The traces that it gives the doubt of a host that is gone. A revisit before its commit would not see that doubt.
     gone: BTreeMap<HostId, Vec<TraceId>>,
@@ -57,12 +54,12 @@ impl Decrees {
         }
     }
 
-    pub(super) fn add_run(&mut self, subject: &Subject, batches: Range<u64>, asked_at: Instant) {
-        for first in batches.clone().step_by(Ruling::MOST_BATCHES as usize) {
-            let last = batches.end.min(first + Ruling::MOST_BATCHES) - 1;
-            self.runs.push(subject.on(&[(first, Arc::default()), (last, Arc::default())]));
-        }
-        self.oldest_asked_at = Some(self.oldest_asked_at.map_or(asked_at, |at| at.min(asked_at)));
+    pub(super) fn next_serial(&self) -> u64 {
+        self.serial + 1
+    }
+
+    pub(super) fn is_acknowledged_through(&self, serial: u64) -> bool {
+        self.serial >= serial && self.unacknowledged.range(..=serial).next().is_none()
     }
 
     /// Everything that has been added goes into one decree, since a lift may need the doubt that takes its place.
@@ -71,7 +68,7 @@ impl Decrees {
         self.serial += 1;
         self.unacknowledged.insert(self.serial, std::mem::take(&mut self.gone));
         self.next_at = now + INTERVAL * self.unacknowledged.len().min(MOST_INTERVALS) as i64;
-        let mut rulings = std::mem::take(&mut self.runs);
+        let mut rulings = Vec::new();
         for (subject, batches) in std::mem::take(&mut self.drafts) {
             let batches: Vec<_> = batches.into_iter().collect();
             let runs = batches.chunk_by(|(one, _), (next, _)| one + 1 == *next);
@@ -88,7 +85,7 @@ impl Decrees {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.drafts.is_empty() && self.runs.is_empty() && self.unacknowledged.is_empty()
+        self.drafts.is_empty() && self.unacknowledged.is_empty()
     }
 }
 

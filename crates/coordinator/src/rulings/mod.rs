@@ -17,7 +17,6 @@ mod silences;
 mod unfiled;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::ruling::{Change, Decree};
@@ -74,8 +73,6 @@ pub(crate) struct Rulings {
     sealer: u64,
     /// With the traces to judge again if a host that is gone comes back. They wait for the next [`Self::tick`].
     doubts: Vec<(Batch, Loss, Vec<TraceId>)>,
-    /// The same for runs of its own batches that have left the log, each with the time of its first.
-    runs: Vec<(Range<u64>, Instant, Loss)>,
     silences: Silences,
     /// What has been ruled on each of its own batches. A seal that commits later needs it all again.
     standing: BTreeMap<u64, Vec<Draft>>,
@@ -84,6 +81,8 @@ pub(crate) struct Rulings {
     decrees: Decrees,
     unsettled: Vec<Unsettled>,
     pub unfiled: Unfiled,
+    /// Answers lift no gap while this is set.
+    pub holds_lifts: bool,
 }
 
 impl Rulings {
@@ -96,11 +95,6 @@ impl Rulings {
         let is_gone = matches!(loss.lost, Lost::Host | Lost::Goodbye | Lost::Contact);
         let traces = if is_gone { traces.collect() } else { Vec::new() };
         self.doubts.push((batch, loss.clone(), traces));
-    }
-
-    /// Adds the loss to each seal of these batches, whose traces are no longer known here.
-    pub(crate) fn doubt_run(&mut self, batches: Range<u64>, asked_at: Instant, loss: Loss) {
-        self.runs.push((batches, asked_at, loss));
     }
 
     pub(crate) fn note_sent(&mut self, silent: Silent) {
@@ -120,6 +114,21 @@ impl Rulings {
     /// A host's answer leaves out what it has sent to a collection, which may not have stored it yet.
     pub(crate) fn note_ask(&mut self, host: HostId, trace: TraceId) {
         self.silences.note_ask(host, trace);
+    }
+
+    /// Some host holds more of these traces, so no answer lifts a gap of theirs.
+    pub(crate) fn note_held(&mut self, traces: &[TraceId]) {
+        self.silences.note_held(traces);
+    }
+
+    /// Stands for the doubts that have been added so far.
+    pub(crate) fn mark(&self) -> u64 {
+        self.decrees.next_serial()
+    }
+
+    /// Whether the store has the doubts that the mark stands for.
+    pub(crate) fn has_stored(&self, mark: u64) -> bool {
+        self.is_idle() || self.decrees.is_acknowledged_through(mark)
     }
 
     pub(crate) fn note_committed(&mut self, batch: u64, trace: TraceId) {
@@ -150,12 +159,11 @@ impl Rulings {
             let subject = Subject { sealer: batch.sealer, silent: None, change: loss.change(clock, now) }.into();
             self.rule(Draft { subject, batch, except: Arc::default() }, &traces);
         }
-        for (batches, asked_at, loss) in self.runs.drain(..) {
-            let subject = Subject { sealer: self.sealer, silent: None, change: loss.change(clock, now) };
-            self.decrees.add_run(&subject, batches, asked_at);
-        }
-        for draft in self.silences.settle(fleet, first_batch, &|loss| loss.change(clock, now), &mut self.unsettled) {
-            self.rule(draft, &[]);
+        if !self.holds_lifts {
+            let doubt = |loss: Loss| loss.change(clock, now);
+            for draft in self.silences.settle(fleet, first_batch, &doubt, &mut self.unsettled) {
+                self.rule(draft, &[]);
+            }
         }
         self.standing = self.standing.split_off(&first_batch);
         self.unfiled.forget_before(first_batch);
@@ -180,7 +188,7 @@ impl Rulings {
 
     /// Whether the store has every doubt that it knows of.
     pub(crate) fn is_idle(&self) -> bool {
-        self.doubts.is_empty() && self.runs.is_empty() && self.overtaken.is_empty() && self.decrees.is_idle()
+        self.doubts.is_empty() && self.overtaken.is_empty() && self.decrees.is_idle()
     }
 }
 

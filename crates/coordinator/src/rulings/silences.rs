@@ -57,6 +57,8 @@ pub(super) struct Silences {
     awaited: BTreeMap<HostId, Awaited>,
     /// An answer waits here until the messages that came with it have been read.
     heard: Vec<Heard>,
+    /// The traces of which some host that is not awaited holds more.
+    held: HashSet<TraceId>,
 }
 
 fn of_batch(batch: u64) -> std::ops::RangeInclusive<(u64, HostSum)> {
@@ -86,6 +88,10 @@ impl Silences {
         self.awaited.get_mut(&host).into_iter().for_each(|awaited| _ = awaited.asked.insert(trace));
     }
 
+    pub(super) fn note_held(&mut self, traces: &[TraceId]) {
+        self.held.extend(traces.iter().take(MOST_TRACES.saturating_sub(self.held.len())));
+    }
+
     /// The rulings that the answers so far allow. Every other trace that waited for those, or waits in vain, is unsettled.
     pub(super) fn settle(
         &mut self,
@@ -104,8 +110,9 @@ impl Silences {
                     continue;
                 }
                 awaited.cohorts -= 1;
-                let is_open =
-                    |(trace, since): &&_| awaited.asked.contains(trace) || !heard.settles(host, *trace, *since);
+                let is_open = |(trace, since): &&_| {
+                    awaited.asked.contains(trace) || self.held.contains(trace) || !heard.settles(host, *trace, *since)
+                };
                 let except: Arc<[TraceId]> = cohort.traces.iter().filter(is_open).map(|&(trace, _)| trace).collect();
                 unsettled.push(([heard.host].into(), except.to_vec()));
                 if except.len() < cohort.traces.len() {
@@ -137,6 +144,9 @@ impl Silences {
             !cohort.unheard.is_empty()
         });
         self.awaited.retain(|_, awaited| awaited.cohorts > 0);
+        if self.awaited.is_empty() {
+            self.held = HashSet::default();
+        }
     }
 }
 

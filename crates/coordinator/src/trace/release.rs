@@ -25,6 +25,9 @@ impl Sealed {
         }
         stats.first_export_gaps += u64::from(self.awaits_export_until.is_some());
         stats.later_revisions += u64::from(seal.base > 0);
+        if seal.base > 0 && !seal.gaps.iter().any(|gap| gap.broad_reason() == GapReason::Running) {
+            shared.defer(Effect::NothingRuns(seal.trace));
+        }
         if let Some(cohort) = seal.filing.cohort {
             shared.defer(Effect::Committed(cohort.batch, seal.trace));
         }

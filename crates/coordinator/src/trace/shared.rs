@@ -48,6 +48,8 @@ pub(crate) enum Effect {
     Silent(Silent),
     /// A seal of this batch has been committed.
     Committed(u64, TraceId),
+    /// A later revision has been stored, and shows no visit as running.
+    NothingRuns(TraceId),
     /// The trace was sealed with a visit that was running in this pool, and is to be judged again if that is lost.
     Running(Crumb, TraceId),
     /// The trace was sealed before a first export was due, and is to be judged again at this time.

@@ -44,20 +44,6 @@ fn known_issue_a_host_that_left_just_before_a_request_casts_no_doubt_on_it() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: no coordinator remembers")]
-fn known_issue_a_visit_that_has_hung_for_long_stops_running_with_its_pool_though_the_coordinators_restart_with_it() {
-    let mut rig = Rig::new(4);
-    rig.begin(1, 0, "");
-    rig.collect(1, 430_000);
-    rig.lose_pool(1);
-    rig.replace_coordinator();
-    rig.inherit(&[]);
-    rig.run(75_000);
-    let last = rig.verdicts().pop().unwrap();
-    assert!(!last.contains("running"), "KNOWN ISSUE: no coordinator remembers the running visit");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: a stall at the end")]
 fn known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
     let mut rig = Rig::on_defaults(8);

@@ -36,6 +36,7 @@ mod settling;
 mod shard;
 mod silence;
 mod stalls;
+mod stays;
 mod succession;
 mod timing;
 mod unreported;

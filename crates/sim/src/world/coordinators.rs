@@ -31,6 +31,8 @@ pub struct Sealer {
     /// The machine is off, so it does not even reset connections.
     pub off_until: Time,
     pub store_cut_until: Time,
+    /// It relays no link, and none is relayed to it.
+    pub peers_cut_until: Time,
     pub deaf_until: Time,
     pub mute_until: Time,
     pub bottleneck: Bottleneck,

@@ -38,9 +38,16 @@ impl World<'_> {
     pub(super) fn blocked_until(&self, link: usize) -> (Time, Time) {
         let Link { host, coordinator, via, .. } = self.links[link];
         let route = self.routes[host][via.unwrap_or(coordinator)];
-        let relay = via.map_or(0, |via| self.coordinators[via].paused_until.max(self.coordinators[via].off_until));
+        let relay = via.map_or(0, |via| {
+            let state = &self.coordinators[via];
+            state.paused_until.max(state.off_until).max(self.parted_until(via, coordinator))
+        });
         let far = &self.coordinators[coordinator];
         (route.up_blocked_until.max(relay).max(far.deaf_until), route.down_blocked_until.max(relay).max(far.mute_until))
+    }
+
+    fn parted_until(&self, one: usize, other: usize) -> Time {
+        self.coordinators[one].peers_cut_until.max(self.coordinators[other].peers_cut_until)
     }
 
     fn is_stalled(&self, link: usize) -> bool {
@@ -76,6 +83,7 @@ impl World<'_> {
         (0..self.scenario.coordinators).find(|&via| {
             self.routes[host][via].link.is_some_and(|link| self.links[link].via.is_none() && !self.is_stalled(link))
                 && self.is_serving(via)
+                && self.now >= self.parted_until(via, coordinator)
                 && self.coordinators[via].core.as_ref().is_some_and(|core| core.tier().member(id).is_some())
         })
     }

@@ -63,6 +63,10 @@ impl World<'_> {
                 self.truth.coordinators[coordinator].add(now, end + RECOVERY);
                 self.truth.hosts.iter_mut().for_each(|history| history.links[coordinator].add(now, end + RECOVERY));
             }
+            CutOffZone => {
+                self.truth.coordinators[coordinator].add(now, end + RECOVERY);
+                self.truth.store.add(now, end + RECOVERY);
+            }
             DrainCoordinator => self.truth.coordinators[coordinator].add(now, end + DRAIN_LIMIT + RECOVERY),
             StopStore | CutOffStore | FillStore(_) => self.truth.store.add(now, end + RECOVERY),
             FlakyStore => self.truth.store.add(now, end + 4 * SECOND),
@@ -125,6 +129,7 @@ impl World<'_> {
                 self.store.dispatcher = Default::default();
             }
             CutOffStore => extend(&mut self.coordinators[coordinator].store_cut_until, end),
+            CutOffZone => self.cut_off_zone(host, coordinator, end),
             FlakyStore => extend(&mut self.store.flaky_until, end),
             FillStore(class) => self.store.full = Some((class, end)),
             ManualTrigger if self.truth.traces.is_empty() || now < self.store.down_until => {}
@@ -141,6 +146,20 @@ impl World<'_> {
             SlowStore { delay } => self.store_drag = Drag { each: delay, until: end },
         }
         self.discover_stalls();
+    }
+
+    fn cut_off_zone(&mut self, first_host: usize, inside: usize, end: Time) {
+        extend(&mut self.coordinators[inside].store_cut_until, end);
+        extend(&mut self.coordinators[inside].peers_cut_until, end);
+        for (host, routes) in self.routes.iter_mut().enumerate() {
+            for (coordinator, route) in routes.iter_mut().enumerate() {
+                if (host >= first_host) != (coordinator == inside) {
+                    extend(&mut route.up_blocked_until, end);
+                    extend(&mut route.down_blocked_until, end);
+                    self.truth.hosts[host].links[coordinator].add(self.now, end + RECOVERY);
+                }
+            }
+        }
     }
 
     pub(super) fn reset(&mut self, link: usize) {

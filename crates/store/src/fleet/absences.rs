@@ -12,7 +12,7 @@ use super::{EXPIRE_MS, Fleet, Host};
 use crate::past::Past;
 
 /// A seal can need an heir for its minute's watch, for the silence of a host that stops as that ends, and a little more.
-const INHERITED_MS: u64 = 60_000 + backtrail_wire::link::WATCH_EXTRA_MS + EXPIRE_MS + 30_000;
+pub(super) const INHERITED_MS: u64 = 60_000 + backtrail_wire::link::WATCH_EXTRA_MS + EXPIRE_MS + 30_000;
 /// A host that is unheard for less than this was not away. An idle one reports every 10 s.
 const AWAY_MS: u64 = 15_000;
 /// By then no seal from before a jump of the clock needs an heir.

@@ -101,6 +101,8 @@ impl Dispatcher {
             true => Fitness::Slow,
             false => Fitness::OutOfTouch,
         };
+        let succession = self.sealers.hear(sync.vitals.sealer, fitness, fleet, now_ms);
+        let is_new_heir = succession.as_ref().is_some_and(|it| Some(it.id) != sync.vitals.succeeded_id);
         let version = fleet.roster_version();
         Synced {
             thresholds: Default::default(),
@@ -119,8 +121,10 @@ impl Dispatcher {
                 .map(|&(id, ..)| id)
                 .filter(|id| !sync.departed.contains(id))
                 .collect(),
-            succession: self.sealers.hear(sync.vitals.sealer, fitness, fleet, now_ms),
+            running: if is_new_heir { fleet.running.all() } else { Vec::new() },
+            succession,
             clock_step: Default::default(),
+            late_stays: fleet.late_stays.all(),
             watched_rounds: self.sealers.watched_rounds.clone().into_iter().collect(),
         }
     }

@@ -14,6 +14,7 @@ impl Fleet {
             has_said_goodbye: host.has_said_goodbye(&self.books),
             has_left_for_good: host.has_left_for_good && host.has_said_goodbye(&self.books),
             status_sequence: host.status.sequence,
+            listed_unix_ms: host.stay.listed_unix_ms,
             means_to_stay: host.status.means_to_stay,
             follows_goodbye: !host.lost.is_empty() && self.recent_losses(host).next().is_none(),
             ..host.entry()

@@ -7,6 +7,7 @@ mod earlier_copies;
 mod full_rings;
 mod handover;
 mod history;
+mod kept_stays;
 mod kills;
 mod ledger;
 mod lost_entries;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use backtrail_coordinator::{Intake, LinkId};
 use backtrail_model::{Cause, Class, ClusterKey, HostId, HostInfo, Ticket, Trigger, TriggerId};
 use backtrail_wire::link::{
-    Cursor, Losses, Newcomer, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
+    Cursor, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
 };
 
 use super::Rig;
@@ -29,8 +29,7 @@ pub struct Host {
     pub lost_ms: Option<u64>,
     /// When the newest record that it has evicted and forgotten was written.
     pub forgot_ms: Option<u64>,
-    pub unlisted_ms: Option<std::ops::Range<u64>>,
-    pub newcomers: Vec<HostInfo>,
+    pub kept_stays: Vec<backtrail_wire::stays::KeptStay>,
     pub is_paused: bool,
     pub heard_of: Vec<u64>,
     pub reported: Vec<u64>,
@@ -202,8 +201,11 @@ impl Rig {
             ToAgent::HadExporters { .. } => host.had_exporters_heard += 1,
             ToAgent::HeardOf { transaction } => host.heard_of.push(transaction),
             ToAgent::Reported { sequence: sequence @ 1.. } => host.reported.push(sequence),
-            ToAgent::Newcomer(Newcomer::Keep(info)) => host.newcomers.push(*info),
-            ToAgent::Newcomer(Newcomer::Forget(id)) => host.newcomers.retain(|info| HostId::of(&info.name) != id),
+            ToAgent::KeepStay(stay) => {
+                host.kept_stays.retain(|kept| kept.info.name != stay.info.name);
+                host.kept_stays.push(*stay);
+            }
+            ToAgent::ForgetStay(id) => host.kept_stays.retain(|kept| HostId::of(&kept.info.name) != id),
             ToAgent::LostEntries(lost) => host.lost_entries.push(lost),
             ToAgent::Follow(wanted) => host.followed_since_ms = Some(wanted.since_ms),
             ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,

@@ -22,7 +22,6 @@ impl Rig {
         let (pool_made_at_ms, stock_services) = (self.hosts[host].pool_born_ms, info.services.clone());
         let copy_ends_at_ms = self.hosts[host].copy_ends_at_ms;
         let lineage = self.hosts[host].lineage.unwrap_or(Lineage::Unbroken);
-        let (unlisted_ms, newcomers) = (self.hosts[host].unlisted_ms.clone(), Some(self.hosts[host].newcomers.clone()));
         let hello = Hello {
             info,
             key_check,
@@ -31,10 +30,10 @@ impl Rig {
             stock_services,
             copy_ends_at_ms,
             lineage,
-            unlisted_ms,
-            newcomers,
+            keeps_stays: true,
         };
         self.send(host, ToCoordinator::Hello(Box::new(hello)));
+        self.send(host, ToCoordinator::Stays(self.hosts[host].kept_stays.clone()));
         self.send(host, ToCoordinator::Source { number: 0, source, is_local: false });
     }
 

@@ -68,6 +68,8 @@ impl Rig {
                 StoreReply::Sync(Box::new(Synced {
                     thresholds: Default::default(),
                     named: Vec::new(),
+                    late_stays: Vec::new(),
+                    running: Vec::new(),
                     clock_step: Default::default(),
                     watched_rounds: self.watched_rounds.clone().into_iter().collect(),
                     lessons: LessonPage {

@@ -54,6 +54,7 @@ impl Rig {
                 let late = if delay_ms > 2_000 { offered } else { 0.0 };
                 self.counts = [self.counts[0] + offered, self.counts[1] + late, self.counts[2] + stored];
                 let vitals = Vitals {
+                    succeeded_id: None,
                     watched_rounds: 0..0,
                     thresholds: Default::default(),
                     lessons_read: 0,

@@ -1,0 +1,249 @@
+//! A host serves from the start of its stay, which the store may learn of much later. These tests use the store's own logic.
+
+use backtrail_model::{ClusterKey, Epoch, HostInfo, HostStatus};
+use backtrail_wire::link::{Losses, ToCoordinator};
+use backtrail_wire::stays::ToldStay;
+use backtrail_wire::store::Sync;
+
+use crate::rig::{Host, Rig, TRACE, Via};
+
+/// A fleet of four, whose time of day is well above zero.
+fn fleet() -> Rig {
+    let mut rig = Rig::without_wait(4);
+    rig.real_fleet = Some(Default::default());
+    rig.replace_coordinator();
+    rig.run(20_000);
+    rig
+}
+
+/// Adds a host whose pool is made now, and which has no link yet.
+fn add_host(rig: &mut Rig) -> usize {
+    let name = format!("host-{}", rig.hosts.len()).into();
+    let info = HostInfo { name, services: vec!["service-0".into()], epoch: Epoch(1), ..HostInfo::default() };
+    let mut host = Host::default();
+    (host.info, host.pool_born_ms) = (info, rig.now_ms);
+    rig.hosts.push(host);
+    rig.hosts.len() - 1
+}
+
+/// The first four hosts report, so that they do not expire.
+fn run(rig: &mut Rig, seconds: u64) {
+    for _ in 0..seconds {
+        let (status, made_at_ms) = (Box::new(HostStatus { sequence: rig.now_ms, ..<_>::default() }), rig.now_ms);
+        let status = ToCoordinator::Status { status, open: Default::default(), made_at_ms };
+        (0..4).for_each(|host| rig.send(host, status.clone()));
+        rig.run(1000);
+    }
+}
+
+/// A coordinator that was cut off reaches the store again. It welcomed the host as that host's pool was made.
+fn heal(rig: &mut Rig, host: usize, is_heard: bool) {
+    let (info, began_unix_ms) = (rig.hosts[host].info.clone(), rig.hosts[host].pool_born_ms);
+    let (registered, stays) = (vec![info.clone()], vec![ToldStay { info, has_left: false, is_heard, began_unix_ms }]);
+    rig.real_fleet.as_mut().unwrap().0.sync(&Sync { registered, stays, ..Sync::default() }, rig.now_ms);
+}
+
+/// A host serves a request while the store is down. `end` removes that host, and the coordinator then restarts.
+fn after_an_unlisted_stay(end: impl FnOnce(&mut Rig, usize)) -> Rig {
+    let mut rig = fleet();
+    rig.is_store_down = true;
+    rig.run(2000);
+    let newcomer = add_host(&mut rig);
+    rig.start(newcomer);
+    rig.run(500);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.visit(newcomer, entry, &trail);
+    end(&mut rig, newcomer);
+    rig.replace_coordinator();
+    rig.is_store_down = false;
+    rig.run(1000);
+    rig.collect(0, 7100);
+    rig
+}
+
+#[test]
+fn a_host_that_joins_and_dies_while_the_store_is_down_outlasts_the_coordinators() {
+    for are_keepers_late in [false, true] {
+        let mut kept = Vec::new();
+        let mut rig = after_an_unlisted_stay(|rig, newcomer| {
+            rig.kill(newcomer);
+            kept = rig.hosts[3].kept_stays.clone();
+            rig.hosts.iter_mut().filter(|_| are_keepers_late).for_each(|host| host.kept_stays.clear());
+        });
+        if are_keepers_late {
+            rig.kill(3);
+            rig.hosts[3].kept_stays = kept;
+            rig.start(3);
+            rig.run(1000);
+        }
+        assert_eq!(rig.verdicts()[usize::from(are_keepers_late)..], ["2 spans, host-4 unverified"]);
+        let listed = rig.real_fleet.as_ref().unwrap().0.view(0).hosts;
+        assert!(listed.iter().any(|host| host.entry.info.name == "host-4"));
+        assert!(rig.hosts[..4].iter().all(|host| host.kept_stays.is_empty()), "the store has it now");
+    }
+}
+
+#[test]
+fn a_host_that_joins_and_says_goodbye_while_the_store_is_down_outlasts_the_coordinators() {
+    let mut rig = after_an_unlisted_stay(|rig, newcomer| {
+        let mut held = Vec::new();
+        ClusterKey::default().fingerprint(TRACE).append_to(&mut held);
+        rig.say_goodbye(newcomer, held, Losses::default());
+        rig.kill(newcomer);
+        rig.run(1000);
+    });
+    assert_eq!(rig.verdicts(), ["2 spans, host-4 unverified"]);
+
+    rig.begin_trace(8_u128.into());
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 7100), ["2 spans"], "the host has left");
+}
+
+#[test]
+fn a_goodbye_during_an_outage_stays_one_if_its_coordinator_lives() {
+    let mut rig = fleet();
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 300), ["2 spans"]);
+    rig.is_store_down = true;
+    let newcomer = add_host(&mut rig);
+    rig.start(newcomer);
+    rig.run(10_000);
+    rig.say_goodbye(newcomer, Vec::new(), Losses::default());
+    rig.kill(newcomer);
+    rig.run(10_000);
+    rig.is_store_down = false;
+    run(&mut rig, 30);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+    let listed = rig.real_fleet.as_ref().unwrap().0.view(0).hosts;
+    assert!(listed.iter().any(|it| it.entry.info.name == "host-4" && it.entry.departed && it.unknown.is_empty()));
+}
+
+#[test]
+fn a_host_that_joins_and_dies_in_a_zone_that_is_cut_off_is_a_gap() {
+    for (cut_s, is_sealer_dead) in [(20, false), (80, false), (20, true), (80, true), (1000, false), (1000, true)] {
+        let mut rig = fleet();
+        let newcomer = add_host(&mut rig);
+        let (entry, trail) = rig.pair(Via::Proxy);
+        rig.visit(newcomer, entry, &trail);
+        assert_eq!(rig.collect(0, 300), ["2 spans"]);
+        run(&mut rig, cut_s);
+        if is_sealer_dead {
+            rig.replace_coordinator();
+        }
+        heal(&mut rig, newcomer, false);
+        run(&mut rig, 5);
+        assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-4 unverified"], "{cut_s} s, {is_sealer_dead}");
+    }
+}
+
+#[test]
+fn a_host_that_only_another_coordinator_knew_answers_for_the_watches_that_it_overlapped() {
+    for (joins_s, has_visit, rolls, verdict) in
+        [(5, true, 1.., "3 spans"), (5, false, 1.., "2 spans"), (80, false, 0.., "2 spans")]
+    {
+        for is_sealer_dead in [false, true] {
+            let mut rig = fleet();
+            let (entry, trail) = rig.pair(Via::Proxy);
+            assert_eq!(rig.collect(0, 300), ["2 spans"]);
+            run(&mut rig, joins_s);
+            let newcomer = add_host(&mut rig);
+            has_visit.then(|| rig.visit(newcomer, entry, &trail));
+            run(&mut rig, 500);
+            if is_sealer_dead {
+                rig.replace_coordinator();
+            }
+            heal(&mut rig, newcomer, true);
+            run(&mut rig, 2);
+            rig.start(newcomer);
+            run(&mut rig, 20);
+            let (heard, verdicts) = (rig.hosts[newcomer].rolls_heard, rig.verdicts());
+            assert!(rolls.contains(&heard) && (heard == 0) == (joins_s == 80), "{heard} roll calls");
+            assert!(verdicts.last().unwrap().starts_with(verdict), "{verdicts:?}");
+            assert!(has_visit || verdicts.len() == 1, "{verdicts:?}");
+        }
+    }
+}
+
+#[test]
+fn a_host_that_joins_late_clears_the_traces_that_it_had_no_part_in() {
+    let mut rig = fleet();
+    let newcomer = add_host(&mut rig);
+    run(&mut rig, 1);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 300), ["2 spans"]);
+    run(&mut rig, 80);
+    heal(&mut rig, newcomer, false);
+    run(&mut rig, 30);
+    rig.start(newcomer);
+    run(&mut rig, 20);
+    assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-4 unverified", "2 spans"]);
+}
+
+#[test]
+fn a_latecomer_that_has_forgotten_the_time_of_a_request_is_its_gap() {
+    let mut rig = fleet();
+    let newcomer = add_host(&mut rig);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 300), ["2 spans"]);
+    rig.hosts[newcomer].forgot_ms = Some(rig.now_ms);
+    run(&mut rig, 80);
+    heal(&mut rig, newcomer, true);
+    rig.start(newcomer);
+    run(&mut rig, 20);
+    assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-4 unverified"]);
+}
+
+#[test]
+fn a_zone_that_returns_lifts_no_gap_before_its_newcomer_has_one() {
+    let mut rig = fleet();
+    rig.kill(3);
+    let newcomer = add_host(&mut rig);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.visit(newcomer, entry, &trail);
+    assert_eq!(rig.collect(0, 80_000), ["2 spans, host-3 unverified"]);
+    let (info, began_at_ms) = (rig.hosts[newcomer].info.clone(), rig.hosts[newcomer].pool_born_ms as i64);
+    rig.hosts[3].kept_stays = vec![backtrail_wire::stays::KeptStay { info, began_at_ms, ..<_>::default() }];
+    rig.start(3);
+    run(&mut rig, 20);
+    let verdicts = rig.verdicts();
+    assert!(!verdicts.contains(&"2 spans".into()), "{verdicts:?}");
+    assert_eq!(verdicts.last().unwrap(), "2 spans, host-4 unverified");
+}
+
+#[test]
+fn a_coordinator_that_was_cut_off_answers_for_the_hosts_that_joined_meanwhile() {
+    let mut rig = fleet();
+    let (entry, trail) = rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 300), ["2 spans"]);
+    rig.is_store_down = true;
+    let newcomer = add_host(&mut rig);
+    rig.visit(newcomer, entry, &trail);
+    heal(&mut rig, newcomer, true);
+    rig.run(80_000);
+    rig.is_store_down = false;
+    run(&mut rig, 10);
+    assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-4 unverified"]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: nothing that the store can reach")]
+fn known_issue_no_trace_is_complete_without_a_host_that_only_a_zone_which_is_cut_off_knows() {
+    let mut rig = fleet();
+    let newcomer = add_host(&mut rig);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.visit(newcomer, entry, &trail);
+    assert_ne!(rig.collect(0, 300), ["2 spans"], "KNOWN ISSUE: nothing that the store can reach has heard of it");
+}
+
+#[test]
+fn a_visit_that_has_hung_for_long_stops_running_with_its_pool_though_the_coordinators_restart_with_it() {
+    let mut rig = fleet();
+    rig.begin(1, 0, "");
+    rig.collect(1, 1000);
+    run(&mut rig, 430);
+    assert_eq!(rig.verdicts(), ["1 spans, host-1 running"]);
+    rig.lose_pool(1);
+    rig.replace_coordinator();
+    run(&mut rig, 75);
+    assert_eq!(rig.verdicts()[1..], ["1 spans, host-1 crashed"]);
+}
