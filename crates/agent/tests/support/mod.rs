@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use backtrail_model::proto::{self, Fields};
 use backtrail_model::record::{Body, Header, Record};
 use backtrail_model::tier::Identity;
-use backtrail_model::version::Versions;
+use backtrail_model::version::{Version, Versions};
 use backtrail_model::{Fingerprint, Sketch, Threshold, Ticket, TraceId, Trigger};
 use backtrail_span::{Template, group};
 use backtrail_wire::frame::{Codec, HEADER_LEN};
@@ -24,8 +24,9 @@ use tokio_util::sync::CancellationToken;
 
 /// Holds the agent's flags, one a line, in a copy of this program that is to be the agent.
 const FLAGS_VARIABLE: &str = "AGENT_FLAGS";
-/// The only service whose operations have a threshold.
+/// The only services whose operations have a threshold.
 pub const ALWAYS_SLOW: &str = "jobs";
+pub const NEVER_SLOW: &str = "quotes";
 
 #[derive(Parser)]
 struct Flags {
@@ -51,12 +52,30 @@ pub fn become_agent_if_asked() {
 pub struct AgentProcess {
     pub child: Child,
     pub http: SocketAddr,
-    otlp: SocketAddr,
+    pub otlp: SocketAddr,
 }
 
 impl AgentProcess {
     /// Runs this program again with `arguments`, which must lead it to [`become_agent_if_asked`].
     pub fn start(arguments: &[&str], data_dir: &Path, coordinator: SocketAddr, flags: &[&str]) -> Self {
+        Self::spawn(data_dir, coordinator, flags, |flags| {
+            let mut command = Command::new(std::env::current_exe().unwrap());
+            command.args(arguments).env(FLAGS_VARIABLE, flags);
+            command
+        })
+    }
+
+    /// Runs the agent of a `backtrail` program, which may be of the last release.
+    #[allow(dead_code)]
+    pub fn start_program(program: &Path, data_dir: &Path, coordinator: SocketAddr, flags: &[&str]) -> Self {
+        Self::spawn(data_dir, coordinator, flags, |flags| {
+            let mut command = Command::new(program);
+            command.arg("agent").args(flags.lines());
+            command
+        })
+    }
+
+    fn spawn(data_dir: &Path, coordinator: SocketAddr, flags: &[&str], command: impl FnOnce(&str) -> Command) -> Self {
         // A child that another test starts meanwhile would hold a copy of the listeners, and so keep their ports taken.
         static STARTING: Mutex<()> = Mutex::new(());
         let _alone = STARTING.lock();
@@ -69,12 +88,7 @@ impl AgentProcess {
             "--name=host\n--http={http}\n--data-dir={data_dir}\n--coordinators={coordinator}\n\
              --otlp-grpc=127.0.0.1:0\n--otlp-http={otlp}\n{flags}"
         );
-        let mut command = Command::new(std::env::current_exe().unwrap());
-        Self {
-            child: command.args(arguments).env(FLAGS_VARIABLE, flags).stdout(Stdio::null()).spawn().unwrap(),
-            http,
-            otlp,
-        }
+        Self { child: command(&flags).stdout(Stdio::null()).spawn().unwrap(), http, otlp }
     }
 
     /// The status and body, or `None` if the agent does not answer.
@@ -174,9 +188,11 @@ pub fn coordinator_of(
 }
 
 pub fn greet(socket: &mut TcpStream, codec: &mut Codec) -> std::io::Result<()> {
-    let mut greeting = Vec::new();
-    socket.read_exact(&mut [0; HEADER_LEN + 3])?;
-    codec.encode(&[(Versions::OURS, Identity::default())], false, &mut greeting);
+    let (mut theirs, mut greeting) = ([0; HEADER_LEN + 3], Vec::new());
+    socket.read_exact(&mut theirs)?;
+    let [.., oldest, newest, _] = theirs.map(Version);
+    codec.writing(Version::FIRST).encode(&[(Versions::OURS, Identity::default())], false, &mut greeting);
+    codec.writing(Versions::OURS.agree(Versions { oldest, newest }).unwrap());
     socket.write_all(&greeting)
 }
 
@@ -276,10 +292,12 @@ fn serve(
                 seen(Seen::Status);
             }
             Received::Message(ToCoordinator::Sketches(sketches)) => {
-                let known = sketches.into_iter().filter(|sketch| sketch.service == ALWAYS_SLOW);
-                let threshold =
-                    |Sketch { service, operation, .. }| Threshold { service, operation, slow_ns: 0, is_own: true };
-                replies.push(ToAgent::Thresholds(known.map(threshold).collect()));
+                let threshold = |Sketch { service, operation, .. }| {
+                    let (_, slow_ns) =
+                        [(ALWAYS_SLOW, 0), (NEVER_SLOW, 1 << 40)].into_iter().find(|it| service == it.0)?;
+                    Some(Threshold { service, operation, slow_ns, is_own: true })
+                };
+                replies.push(ToAgent::Thresholds(sketches.into_iter().filter_map(threshold).collect()));
             }
             Received::Message(ToCoordinator::Ping) => replies.push(ToAgent::Pong),
             Received::Message(ToCoordinator::Goodbye { .. }) => seen(Seen::Goodbye),
