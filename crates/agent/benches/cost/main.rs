@@ -40,6 +40,9 @@ struct Options {
     /// Visits to record first, as fast as the agent takes them
     #[arg(long, default_value_t = 3_000_000)]
     warm_up: u64,
+    /// Seconds at the rate before the measured time, in which the SDK finishes learning its templates
+    #[arg(long, default_value_t = 25)]
+    lead_in: u64,
     /// Flag one visit in this many
     #[arg(long, default_value_t = 1_000)]
     flag_every: u64,
@@ -141,20 +144,26 @@ fn main() {
         // A flagged visit is collected only once the agent has taken the records before it.
         support::eventually("the agent has caught up", || checked[0].load(Relaxed) >= flagged);
     }
+    // Returns the number of the last visit before it.
+    let mut feed = |seconds| {
+        let (started, first) = (Instant::now(), begun);
+        while started.elapsed().as_secs() < seconds {
+            while begun - first < (started.elapsed().as_secs_f64() * options.rate as f64) as u64 {
+                begun += 1;
+                flagged += load.step(begun, options.flag_every, options.flag_after_ms * options.rate / 1_000);
+            }
+            std::thread::sleep(Duration::from_micros(500));
+        }
+        load.flush();
+        first
+    };
+    feed(options.lead_in);
     // The warm-up's bursts are not the load under test, so the peak is taken from here on.
-    std::thread::sleep(Duration::from_secs(2));
     std::fs::write(format!("/proc/{}/clear_refs", agent.child.id()), "5").unwrap();
     println!("measuring: process {}", agent.child.id());
 
-    let (started, cpu_before, first) = (Instant::now(), cpu_seconds(&agent), begun);
-    while started.elapsed().as_secs() < options.seconds {
-        while begun - first < (started.elapsed().as_secs_f64() * options.rate as f64) as u64 {
-            begun += 1;
-            flagged += load.step(begun, options.flag_every, options.flag_after_ms * options.rate / 1_000);
-        }
-        std::thread::sleep(Duration::from_micros(500));
-    }
-    load.flush();
+    let (started, cpu_before) = (Instant::now(), cpu_seconds(&agent));
+    let first = feed(options.seconds);
     let (seconds, cpu, visits) = (started.elapsed().as_secs_f64(), cpu_seconds(&agent) - cpu_before, begun - first);
     // What is still in the ring will evict more, so the agent's claim is read once that is in.
     std::thread::sleep(Duration::from_millis(200));

@@ -165,6 +165,10 @@ impl Agent {
                     self.relays.sidecars.insert(relay.source.service.clone());
                     self.settle_relay(&relay, Standing::Call);
                 }
+                // A job's calls share their parent, whereas each request to a gateway has a caller's span of its own.
+                None if !relay.is_marked() && ancestry.has_several_children(relay.parent) => {
+                    others.push((relay, above, Some(Standing::LikelyCall)));
+                }
                 standing => others.push((relay, above, standing)),
             }
         }

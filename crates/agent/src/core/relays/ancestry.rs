@@ -36,6 +36,8 @@ pub enum Above {
 pub struct Ancestry {
     pub trace: TraceId,
     links: BTreeMap<u64, Link>,
+    /// The parent of each span, in order.
+    parents: Vec<u64>,
 }
 
 impl Ancestry {
@@ -50,6 +52,10 @@ impl Ancestry {
             end = if link.parent == 0 { Above::Root } else { Above::Break };
         }
         end
+    }
+
+    pub fn has_several_children(&self, span: u64) -> bool {
+        self.parents.get(self.parents.partition_point(|&parent| parent < span) + 1) == Some(&span)
     }
 
     pub fn source_of(&self, span: u64) -> Option<u32> {
@@ -85,6 +91,8 @@ impl Agent {
                 };
             }
         }
-        Ancestry { trace, links }
+        let mut parents = Vec::from_iter(links.values().map(|link| link.parent));
+        parents.sort_unstable();
+        Ancestry { trace, links, parents }
     }
 }

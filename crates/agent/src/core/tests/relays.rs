@@ -202,6 +202,20 @@ fn an_applications_calls_with_no_flags_are_no_requests_though_their_parents_come
 }
 
 #[test]
+fn a_long_jobs_calls_are_no_requests_though_nothing_says_what_made_them() {
+    let call =
+        |id, code| record(1, LOOSE_VISIT, INNER, Body::Span(&quote(id, 3, PARENT, &[("http.status_code", code)])));
+    for (job_ms, expected) in [(15_000, None), (21_000, Some(true))] {
+        let mut rig = Rig::new(4 << 20);
+        export(&mut rig, &[call(2, "503"), call(3, "200")]);
+        rig.wait(job_ms);
+        export(&mut rig, &[inbound(1)]);
+        rig.wait(21_000 - job_ms);
+        assert_eq!((is_undecided(&mut rig, 1), rig.requests_counted()), (expected, 1));
+    }
+}
+
+#[test]
 fn an_sdks_first_calls_with_no_flags_are_not_counted_and_fail_as_undecided() {
     let mut rig = Rig::new(4 << 20);
     export_as(&mut rig, "job", ("telemetry.sdk.language", "python"), &[unmarked(1, "503"), unmarked(2, "200")]);
