@@ -47,6 +47,8 @@ The 40 Go rows of the table of failures kept their classes and rules. These case
 
 ## What is weaker without the overlay
 
+[Later work](the-plug-ins-last-rows.md) mended the first and last of these, and several points of the next section.
+
 The aim was that such a build would record and fire as before. It falls short of that, because the deleted reads were what saw past `Handler`.
 
 - A 5xx, a panic or a delay in a middleware outside `Handler` is not seen. 0.7.0 fired for those.

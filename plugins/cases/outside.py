@@ -37,6 +37,8 @@ class FolderHider(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         request = self.rfile.read(int(self.headers["content-length"] or 0))
+        while self.headers["transfer-encoding"] and (length := int(self.rfile.readline(), 16)):
+            request += self.rfile.read(length + 2)[:-2]
         with closing(http.client.HTTPConnection(self.agent)) as agent:
             agent.request(self.command, self.path, request, {"content-type": self.headers["content-type"] or ""})
             answer = agent.getresponse()

@@ -20,6 +20,7 @@ JAVA_PLUGIN = ROOT / "plugins/java/target/backtrail-opentelemetry.jar"
 JAVA_EXTENSION = f"-Dotel.javaagent.extensions={JAVA_PLUGIN}"
 JAVA_WITH_PLUGIN = [*JAVA[:-1], f"{JAVA[-1]}:{JAVA_PLUGIN}"]
 _QUICK_START = "-XX:TieredStopAtLevel=1"
+QUARKUS = [*JAVA[:3], _QUICK_START, "-jar", f"{ROOT}/plugins/java/cases-quarkus/target/quarkus-app/quarkus-run.jar"]
 
 COMMANDS: dict[str, Sequence[str | Path]] = {
     "java": [*JAVA, _QUICK_START, JAVA_AGENT, JAVA_EXTENSION, "cases.SpringService"],

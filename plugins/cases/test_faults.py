@@ -1,6 +1,7 @@
 """Faults of a plug-in's own means. Each case has a fleet of its own, since it puts all that fleet's traces in doubt."""
 
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -11,7 +12,7 @@ from pathlib import Path
 import pytest
 from clients import Outcome, Rpc
 from conftest import NO_WAIT, each
-from fleet import Fleet, Request, get, wait_for
+from fleet import PROGRAMS, ROOT, Fleet, Request, get, wait_for
 from outside import FolderHider, Outside
 from services import COMMANDS, Service
 
@@ -170,6 +171,8 @@ def test_without_the_agents_folder_a_trace_is_whole_but_unverified(own, tmp_path
     service = without_folder(own, fleet, language)
     trace = fleet.latest(get(f"{service}/call/{service}/fail"), lambda trace: trace.counts == {language: 3})
     assert trace.gaps == {"unverified"}
+    assert language in trace.stored["gaps"][0]["detail"]
+    assert "cannot write to" in service.log.read_text()
 
 
 @pytest.mark.xdist_group("go")
@@ -181,6 +184,27 @@ def test_a_host_stops_vouching_once_a_hook_does_not_fit(own, tmp_path):
     wait_for(lambda: "lacks backtrail.Propagator" in Path(service.agent["log"]).read_text())
     gaps = fleet.first(get(f"{other}/fail")).stored["gaps"]
     assert [(gap["reason"], gap["host"]) for gap in gaps] == [("unverified", "host-0")]
+
+
+@pytest.mark.xdist_group("go")
+def test_a_go_build_with_no_overlay_is_named_with_its_cure_until_it_is_cleared(own, tmp_path):
+    fleet = own(Fleet(tmp_path, 2, NO_WAIT, "--agent-flags=--horizon 6s"))
+    plain = own(Service(fleet, 0, "rates", [ROOT / "target/go/cases-without-overlay"]))
+    other = own(Service(fleet, 1, "other", COMMANDS["go"]))
+
+    def run(*words):
+        command = [PROGRAMS / "backtrail", *words, "--url", fleet.nodes["store-0"]["http"]]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    wait_for(lambda: run("status").stdout, lambda shown: re.search(r"rates +host-0 +Go was built without", shown))
+    [gap] = fleet.first(get(f"{other}/fail")).stored["gaps"]
+    assert gap["host"] == "host-0" and ": rates (Go was built without -overlay; add it" in gap["detail"]
+    assert "rates is still listed on host-0" in run("clear-service", "rates").stderr
+    assert "no host lists other" in run("clear-service", "other").stderr
+    plain.close()
+    wait_for(lambda: run("clear-service", "rates"), lambda done: done.stdout.startswith("Cleared rates on 1 host"))
+    assert "NO COUNTS" not in run("status").stdout
+    assert fleet.first(get(f"{other}/fail")).is_complete
 
 
 @pytest.mark.parametrize("language", each("go", "java"))
@@ -238,3 +262,69 @@ def test_a_request_that_spring_finishes_as_the_jvm_exits_is_complete(own, tmp_pa
     trace = fleet.first(request.finish())
     assert (trace.is_complete, trace.counts) == (True, {"rust": 3, "java": 2}), trace
     assert service.process.wait() == 128 + signal.SIGTERM
+
+
+EXPORTING = {
+    "go": COMMANDS["go"],
+    "java_sdk": COMMANDS["java_sdk"],
+    "node": COMMANDS["node"],
+    "python": [word for word in COMMANDS["python"] if word != "OTEL_TRACES_EXPORTER=none"],
+}
+
+
+def exporting(own, fleet, language, endpoint, data_dir):
+    settings = {"OTEL_EXPORTER_OTLP_ENDPOINT": f"http://{own(Outside(endpoint))}", "BACKTRAIL_DATA_DIR": str(data_dir)}
+    return own(
+        Service(fleet, 0, language, EXPORTING[language], TRACING="exporter", OTEL_BSP_SCHEDULE_DELAY="10", **settings)
+    )
+
+
+@pytest.mark.parametrize("language", each(*EXPORTING))
+def test_a_process_that_starts_before_its_collector_leaves_its_spans_to_the_exporter(own, tmp_path, language):
+    fleet, rings = own(Fleet(tmp_path, 1, NO_WAIT)), tmp_path / "no-agent/rings"
+    is_up = threading.Event()
+    # Another process has made the folder.
+    rings.mkdir(parents=True)
+
+    class Collector(FolderHider):
+        agent = fleet.nodes["host-0"]["otlp_http"].removeprefix("http://")
+
+        def do_GET(self):
+            self.send_error(404 if is_up.is_set() else 503)
+
+    service = exporting(own, fleet, language, Collector, rings.parent)
+    assert fleet.first(get(f"{service}/fail")).counts == {language: 1}
+    assert any(rings.iterdir())
+    is_up.set()
+    wait_for(lambda: not any(rings.iterdir()))
+    assert fleet.first(get(f"{service}/fail")).counts == {language: 1}
+    assert not any(rings.iterdir())
+
+
+@pytest.mark.parametrize("language", each("node", "python"))
+def test_an_export_from_before_the_first_agent_is_no_stock_sdks(own, tmp_path, language):
+    fleet = own(Fleet(tmp_path, 1, NO_WAIT))
+    exported = threading.Event()
+
+    class Unknown(FolderHider):
+        agent = fleet.nodes["host-0"]["otlp_http"].removeprefix("http://")
+
+        def do_GET(self):
+            self.send_error(503)
+
+        def do_POST(self):
+            # The agent reads the ring before it takes an export, as one that starts does.
+            fleet.first(early)
+            super().do_POST()
+            exported.set()
+
+    data_dir = Path(fleet.nodes["host-0"]["data_dir"])
+    os.kill(fleet.nodes["host-0"]["pid"], signal.SIGSTOP)
+    try:
+        (data_dir / "rings/trail.key").unlink()
+        service = exporting(own, fleet, language, Unknown, data_dir)
+        (early := Request(f"{service}/fail")).finish()
+    finally:
+        os.kill(fleet.nodes["host-0"]["pid"], signal.SIGCONT)
+    wait_for(exported.is_set)
+    assert fleet.first(get(f"{service}/fail")).is_complete

@@ -1,15 +1,18 @@
 """Responses that a Java server's stop, a closed connection or a stall cuts short, and the rule that each fires."""
 
 import os
+import secrets
 import shutil
 import signal
+import socket
 import subprocess
 from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
-from clients import Curl, Fetch, Leave, Listen, Outcome, Rpc
+from clients import Curl, Fetch, Leave, Listen, Outcome, Rpc, other_server, target
 from conftest import NO_WAIT
 from fleet import Fleet, get, wait_for
 from services import COMMANDS, Service
@@ -116,6 +119,32 @@ def test_a_client_that_leaves_is_no_error(fleet, running):
     # Tomcat shows a reset as the client's only while the connection lasts, and curl closes that too.
     assert fired.pop("unguarded") <= {"aborted"} and fired.pop("poll") == {"aborted"}
     assert fired == {plan: {"cancelled"} if plan in given_up else set() for plan in fired}
+
+
+@pytest.mark.xdist_group("java")
+@pytest.mark.parametrize(("path", "status"), [("/refuse", b"413"), ("/ok", b"200")])
+def test_an_upload_that_goes_on_after_grizzly_has_answered_is_one_request(fleet, running, path, status):
+    service = running("java")
+    host, port = other_server(service, "grizzly").split(":")
+    with socket.create_connection((host, int(port))) as stream:
+
+        def post(path, length):
+            request = SimpleNamespace(trace_id=secrets.token_hex(16))
+            parent = f"traceparent: 00-{request.trace_id}-00000000000000aa-01"
+            stream.sendall(f"POST {path} HTTP/1.1\r\nhost: x\r\ncontent-length: {length}\r\n{parent}\r\n\r\n".encode())
+            return request
+
+        upload = post(path, 4000)
+        assert stream.recv(1000).split()[1] == status
+        for _ in range(4):
+            stream.sendall(bytes(1000))
+            # Each piece must be a read of its own.
+            get(target(service, "grizzly:ok"))
+        # Grizzly closes the connection after a 413.
+        assert status == b"413" or fleet.first(post("/fail", 0)).counts == {"java": 1}
+    fleet.flag(upload)
+    trace = fleet.first(upload)
+    assert (trace.counts, trace.is_complete, trace.stored["class"]) == ({"java": 1}, True, "manual"), trace
 
 
 def test_a_body_that_stalls_after_its_first_byte_fires_and_a_stream_does_not(own, alone):

@@ -3,7 +3,6 @@ package backtrail
 import (
 	"net/http"
 	"os"
-	"strings"
 
 	"backtrail/internal/visits"
 )
@@ -13,6 +12,7 @@ const lacksOverlay = "Go was built without -overlay; add it, or set BACKTRAIL_WR
 
 // overlaid is what plugins/go/overlay makes of an [http.Server].
 type overlaid interface {
+	visits.Marks
 	BacktrailInstall(serve func(http.Handler, http.ResponseWriter, *http.Request), call func(*http.Request) *http.Request)
 }
 
@@ -24,17 +24,30 @@ type watched interface {
 // hookNetHTTP lets the plug-in see every request and call of net/http, or else tells the agent that it cannot.
 func hookNetHTTP(processor *visits.Processor) {
 	if server, isOverlaid := any(&http.Server{}).(overlaid); isOverlaid {
+		processor.Marks = server
 		server.BacktrailInstall(serveAtBoundary, seeCall)
-	} else if os.Getenv("BACKTRAIL_WRAPS_ALL") != "true" {
-		processor.Link.ReportUnfit(lacksOverlay)
+	} else {
+		reportUnseen(processor, lacksOverlay)
+	}
+}
+
+// reportUnseen says that requests may bypass the plug-in, unless the service has declared that it wraps them all.
+func reportUnseen(processor *visits.Processor, reason string) {
+	if os.Getenv("BACKTRAIL_WRAPS_ALL") != "true" {
+		processor.Link.ReportUnfit(reason)
 	}
 }
 
 // serveAtBoundary runs below every framework. Its span only stands in until a middleware makes one for the request.
 func serveAtBoundary(next http.Handler, w http.ResponseWriter, r *http.Request) {
 	processor := visits.Current.Load()
-	// Package h2c serves a whole connection in the context of such a request.
-	if processor == nil || r.Method == "PRI" || strings.EqualFold(r.Header.Get("Upgrade"), "h2c") {
+	if processor != nil && mayBeginH2C(r) {
+		if upgrader := withBoundaryInside(next); upgrader != nil {
+			upgrader.ServeHTTP(w, r)
+			return
+		}
+	}
+	if processor == nil {
 		next.ServeHTTP(w, r)
 		return
 	}

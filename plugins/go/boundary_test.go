@@ -80,19 +80,6 @@ func TestAMiddlewareOutsideOtelhttpFailsThatSpansRecord(t *testing.T) {
 	assert.Equal(t, []int{1, 1}, []int{agent.failures(), strings.Count(agent.log(), "; begin ")})
 }
 
-func TestKnownIssueOfAnOuterMiddlewareWithNoOverlay(t *testing.T) {
-	if hasOverlay {
-		t.Skip("the overlay sees every middleware")
-	}
-	agent, inner := start(t), Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	rawResponse(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		inner.ServeHTTP(httptest.NewRecorder(), r)
-		w.WriteHeader(http.StatusBadGateway)
-	}))
-	agent.last()
-	knownIssue("a_go_middleware_outside_handler_fails_its_request_with_no_overlay", t, agent.failures() == 1)
-}
-
 func TestAProxyThatCopiesItsCallersHeadersLeavesAGap(t *testing.T) {
 	needOverlay(t)
 	agent := start(t)

@@ -57,7 +57,9 @@ func (r *response) causeOfCut() error {
 	if r.isHTTP2 {
 		// A reset cancels the request just before it closes the stream.
 		for range 20 {
-			if err := controller.Flush(); err != nil {
+			if err := controller.Flush(); r.exchange != nil && r.exchange.IsLate() {
+				return os.ErrDeadlineExceeded
+			} else if err != nil {
 				return err
 			}
 			time.Sleep(time.Millisecond)

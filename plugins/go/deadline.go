@@ -11,7 +11,7 @@ import (
 // headStart is how much sooner than Handler a server may have begun to count its WriteTimeout.
 const headStart = 50 * time.Millisecond
 
-// deadline estimates a response's write deadline, for a server that has no overlay to report its last write.
+// deadline estimates a response's write deadline, for a server whose own state cannot be read.
 // It lacks what a middleware further out has done.
 type deadline struct{ at atomic.Pointer[time.Time] }
 

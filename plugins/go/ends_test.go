@@ -195,7 +195,6 @@ func TestASourceThatIsClosedAsItsClientLeavesFailsNothing(t *testing.T) {
 }
 
 func TestAFailureFromOutsideHandlerFailsItsRequestOnce(t *testing.T) {
-	needOverlay(t)
 	nothing, fail := func(http.ResponseWriter, *http.Request) {}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(500) }
 	abort := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 	for _, protocol := range []string{"HTTP1", "HTTP2"} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
@@ -54,11 +55,6 @@ func TestAResponsePastTheWriteTimeoutHasFailedOnlyIfItsClientLacksIt(t *testing.
 				defer server.Close()
 				_, err := fetch(t.Context(), &http.Transport{Protocols: server.Config.Protocols}, server.URL)
 				require.Equal(t, isLifted, err == nil)
-				if name == "last chunk" && protocol == "HTTP1" && !hasOverlay {
-					agent.last()
-					assert.Equal(t, "cancelled unknown", agent.ending())
-					return
-				}
 				if !isLifted {
 					agent.waitForFailure()
 				}
@@ -196,4 +192,19 @@ func TestOnlyAQueryOverHTTPExcusesACallWithNoTraceHeaders(t *testing.T) {
 		agent.last()
 		assert.Equal(t, calls, strings.Count(agent.log(), "call request"))
 	}
+}
+
+func TestAQueryExcusesNoCallToAnotherAddress(t *testing.T) {
+	needOverlay(t)
+	agent, database, api := start(t), elsewhere(t, http.NotFoundHandler()), elsewhere(t, http.NotFoundHandler())
+	host, port, _ := net.SplitHostPort(strings.TrimPrefix(database, "http://"))
+	rawResponse(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, query := agent.tracer.Start(r.Context(), "search", clientKind, trace.WithAttributes(
+			attribute.String("db.system", "clickhouse"), attribute.String("server.address", host), attribute.String("server.port", port)))
+		defer query.End()
+		for calls, url := range []string{database, api} {
+			fetch(context.Background(), http.DefaultTransport, url)
+			assert.Equal(t, calls, strings.Count(agent.log(), "call request"))
+		}
+	}))
 }

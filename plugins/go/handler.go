@@ -68,16 +68,9 @@ func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter
 	if isBoundary {
 		request.StandIn()
 	}
-	defer request.MarkGoroutine()()
-	response, hasReturned := newResponse(request, w, r), false
-	defer func() {
-		// A panic that is raised again here keeps its stack.
-		problem := recover()
-		if hasReturned || problem == http.ErrAbortHandler {
-			response.finish(hasReturned)
-		} else {
-			request.Panic(problem)
-		}
+	unmark, response, hasReturned, hasEnded := request.MarkGoroutine(), newResponse(request, w, r), false, false
+	end := func() {
+		hasEnded = true
 		if ownsSpan {
 			if !isBoundary || request.IsStandIn() {
 				nameRequest(request, r.Method, r.Pattern)
@@ -87,10 +80,27 @@ func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter
 		if isBoundary {
 			request.Release()
 		}
-		if problem != nil {
+		unmark()
+	}
+	defer func() {
+		if hasEnded {
+			return
+		}
+		// A panic that is raised again here keeps its stack.
+		problem := recover()
+		if hasReturned || problem == http.ErrAbortHandler {
+			response.finish(hasReturned)
+		} else {
+			request.Panic(problem)
+		}
+		if end(); problem != nil {
 			panic(problem)
 		}
 	}()
+	if isBoundary && mayBeginH2C(r) {
+		// The connection's streams are requests of their own.
+		response.onHijack = func() { reportUnseen(processor, hidesStreams); end() }
+	}
 	next.ServeHTTP(response.writer(), r)
 	hasReturned = true
 }

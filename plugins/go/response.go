@@ -48,8 +48,12 @@ type response struct {
 	mayBeChunked bool
 	deadline     deadline
 	// cause is nil unless the overlay tells what has cut the response off.
-	cause  func() error
-	status atomic.Int32
+	cause func() error
+	// exchange stands in for the overlay. It is nil too if a middleware hides the server's writer.
+	exchange served.Exchange
+	// onHijack is nil for most requests.
+	onHijack func()
+	status   atomic.Int32
 	// declared is the Content-Length that the handler owes.
 	declared, written atomic.Int64
 	// flushed is how much had been written at the last flush.
@@ -69,6 +73,8 @@ func newResponse(request visits.Request, w http.ResponseWriter, r *http.Request)
 	made.deadline.start(r)
 	if own, isWatched := w.(watched); isWatched {
 		made.cause = own.BacktrailWatch(made.noteLastWrite)
+	} else {
+		made.exchange = served.ExchangeOf(r.Context(), w)
 	}
 	return made
 }
@@ -165,7 +171,12 @@ func (r *response) finish(hasReturned bool) {
 		r.request.Panic(http.ErrAbortHandler)
 	case r.owed() > 0:
 		r.request.EndEarly(visits.Cut{By: visits.Server, ErrorType: "ShortResponse", Message: "the response ended before its Content-Length"})
-	case r.cause == nil && !r.hasLeft() && r.deadline.hasPassed(0):
+	case r.cause != nil || r.hasLeft():
+	case r.exchange != nil && r.exchange.IsLate():
+		r.request.EndEarly(visits.TimedOut)
+	case r.exchange != nil:
+		r.request.AwaitOutcome(r.exchange)
+	case r.deadline.hasPassed(0):
 		r.tryLastWrite()
 	}
 }
@@ -240,7 +251,10 @@ func (r *response) writer() http.ResponseWriter {
 			return func() (net.Conn, *bufio.ReadWriter, error) {
 				wasCut := r.isCut()
 				connection, buffers, err := next()
-				if err == nil {
+				if err == nil && r.onHijack != nil {
+					r.status.CompareAndSwap(0, http.StatusSwitchingProtocols)
+					r.onHijack()
+				} else if err == nil {
 					r.noteHijack(connection, wasCut)
 				}
 				return connection, buffers, err

@@ -72,17 +72,14 @@ func TestADeadlineThatIsLiftedOutsideHandlerFailsNoRequest(t *testing.T) {
 			require.NoError(t, err)
 			server.Close()
 			agent.provider.Shutdown(t.Context())
-			if hasOverlay {
-				assert.EqualValues(t, len(body), response.ContentLength)
-				assert.Empty(t, agent.ending())
-			}
+			assert.EqualValues(t, len(body), response.ContentLength)
+			assert.Empty(t, agent.ending())
 			assert.Zero(t, agent.failures())
 		}
 	}
 }
 
 func TestASmallResponseThatAMiddlewareMakesLateHasFailed(t *testing.T) {
-	needOverlay(t)
 	for _, protocol := range []string{"HTTP1", "HTTP2"} {
 		for name, waits := range map[string][2]time.Duration{"before": {5 * writeTimeout, 0}, "after": {0, 5 * writeTimeout}} {
 			t.Run(name+" "+protocol, func(t *testing.T) {
@@ -202,6 +199,38 @@ func TestACallWithATransportOfItsOwnAndNoContextLeavesAGap(t *testing.T) {
 	})))
 	agent.last()
 	assert.Equal(t, 1, strings.Count(agent.log(), "call request"))
+}
+
+func TestACallWithNoContextLeavesAGapUnderProfileLabels(t *testing.T) {
+	needOverlay(t)
+	agent, api := start(t), elsewhere(t, http.NotFoundHandler())
+	call := func(context.Context) { fetch(context.Background(), http.DefaultTransport, api) }
+	pprof.Do(t.Context(), pprof.Labels("port", "public"), func(context.Context) {
+		rawResponse(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			call(r.Context())
+			pprof.Do(r.Context(), pprof.Labels("tenant", "7"), call)
+			call(r.Context())
+		}))
+	})
+	assert.Equal(t, 3, strings.Count(agent.log(), "call request"))
+}
+
+func TestCallsWithNoContextAfterTheHandlerLeaveOneGap(t *testing.T) {
+	needOverlay(t)
+	agent, api, turn := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool)
+	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		go func() {
+			<-turn
+			fetch(context.Background(), http.DefaultTransport, api)
+			fetch(context.Background(), http.DefaultTransport, api)
+			close(turn)
+		}()
+	}))
+	request := agent.last()
+	turn <- true
+	<-turn
+	assert.Equal(t, 1, strings.Count(agent.log(), "call request"))
+	assert.Equal(t, request.TraceId, agent.last().TraceId)
 }
 
 func TestKnownIssueOfAWorkersCallWithNoContext(t *testing.T) {

@@ -104,6 +104,18 @@
       <scope>provided</scope>
     </dependency>
     <dependency>
+      <groupId>io.vertx</groupId>
+      <artifactId>vertx-web</artifactId>
+      <version>4.5.27</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>jakarta.enterprise</groupId>
+      <artifactId>jakarta.enterprise.cdi-api</artifactId>
+      <version>4.1.0</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
       <version>6.1.3</version>
@@ -149,7 +161,7 @@
         <version>3.6.0</version>
         <configuration>
           <configLocation>checkstyle.xml</configLocation>
-          <sourceDirectories><directory>src</directory><directory>cases/src</directory></sourceDirectories>
+          <sourceDirectories><directory>src</directory><directory>cases/src</directory><directory>cases-quarkus/src</directory></sourceDirectories>
         </configuration>
         <dependencies>
           <dependency>
@@ -165,7 +177,7 @@
         <version>3.11.0</version>
         <configuration>
           <java>
-            <includes><include>src/**/*.java</include><include>cases/src/**/*.java</include></includes>
+            <includes><include>src/**/*.java</include><include>cases*/src/**/*.java</include></includes>
             <palantirJavaFormat><formatJavadoc>true</formatJavadoc></palantirJavaFormat>
           </java>
           <lineEndings>UNIX</lineEndings>

@@ -24,6 +24,7 @@ mod spans;
 mod store;
 mod thresholds;
 mod traces;
+mod uncounted;
 mod web;
 
 use std::path::Path;
@@ -114,6 +115,8 @@ impl Api {
             .route("/api/v1/ledger/history", get(fleet::history))
             .route("/api/v1/fleet", get(fleet::hosts))
             .route("/api/v1/fleet/removals", post(fleet::remove))
+            .route("/api/v1/fleet/uncounted", get(uncounted::list))
+            .route("/api/v1/fleet/clearings", post(uncounted::clear))
             .route("/api/v1/fleet/confirmation", post(inventory::confirm_roster))
             .route("/api/v1/inventory", get(inventory::get).put(inventory::put))
             .route("/api/v1/thresholds", get(thresholds::all))

@@ -53,6 +53,8 @@ enum Command {
     Thresholds(oncall::thresholds::Args),
     /// Take a silent host out of the fleet, once its machine is known to be gone
     RemoveHost(oncall::remove_host::Args),
+    /// Let a service's hosts vouch again, once it has moved from a stock SDK to a plug-in
+    ClearService(oncall::uncounted::Args),
     /// Take out the silent hosts whose Kubernetes Node has been deleted, as the Helm chart does every 10 s
     RemoveDeletedNodes(oncall::deleted_nodes::Args),
     /// Show or declare which hosts exist
@@ -150,6 +152,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Inventory(args) => process::block_on(one_thread(), oncall::inventory::run(args)),
         Command::Thresholds(args) => process::block_on(one_thread(), oncall::thresholds::run(args)),
         Command::RemoveHost(args) => process::block_on(one_thread(), oncall::remove_host::run(args)),
+        Command::ClearService(args) => process::block_on(one_thread(), oncall::uncounted::clear(args)),
         Command::RemoveDeletedNodes(args) => process::block_on(one_thread(), oncall::deleted_nodes::run(args)),
         Command::Certificates(args) => process::block_on(one_thread(), oncall::certificates::run(args)),
         Command::Demo(args) => process::block_on(one_thread(), demo::serve(args)),

@@ -41,6 +41,11 @@ impl Outlet {
     }
 
     #[napi(catch_unwind)]
+    pub fn copy_stamp(&self, process: String) -> String {
+        self.inner.copy_stamp(&process)
+    }
+
+    #[napi(catch_unwind)]
     pub fn introduce(&self, crumb: String, key: String) {
         self.inner.introduce(&crumb, &key);
     }

@@ -1,31 +1,55 @@
-//! Visits that a Go or Java process began before it knew of its agent, and has since put in its spool.
+//! Spans that a plug-in recorded before it knew of its agent. Their exporter's copies lack the plain stamp `copy`, since
+//! the endpoint may be a Collector. The agent that has the plug-in's own records must ignore those copies.
 //!
-//! Their spans lack the stamp `copy`, so an exporter's copies of them would pass for a stock SDK's.
+//! Go and Java later put such visits in their spools. Python and Node name their ring and process in the stamp.
 
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use backtrail_model::proto::{Fields, Value};
 
-/// More than a plug-in's outbox holds.
-const MOST_VISITS: usize = 1 << 17;
+/// More than a plug-in's outbox has visits.
+const MOST_NUMBERS: usize = 1 << 17;
 const TRACE_STATE: u32 = 3;
 
-/// A visit's ID is random, so the spools and ports of a process can share one set. Most never make it.
-static VISITS: OnceLock<Mutex<foldhash::HashSet<u64>>> = OnceLock::new();
+/// The numbers are random, so the folders and ports of a process can share one set.
+struct Numbers(OnceLock<Mutex<foldhash::HashSet<u64>>>);
+
+/// Most processes never make this set.
+static VISITS: Numbers = Numbers(OnceLock::new());
+static WRITERS: Numbers = Numbers(OnceLock::new());
+
+impl Numbers {
+    fn insert(&self, number: u64) {
+        let mut numbers = self.0.get_or_init(Mutex::default).lock().unwrap_or_else(PoisonError::into_inner);
+        if numbers.len() == MOST_NUMBERS {
+            numbers.clear();
+        }
+        numbers.insert(number);
+    }
+
+    fn contains(&self, number: u64) -> bool {
+        self.0.get().is_some_and(|numbers| numbers.lock().unwrap_or_else(PoisonError::into_inner).contains(&number))
+    }
+}
 
 pub fn note(visit: u64) {
-    let mut visits = VISITS.get_or_init(Mutex::default).lock().unwrap_or_else(PoisonError::into_inner);
-    if visits.len() == MOST_VISITS {
-        visits.clear();
-    }
-    visits.insert(visit);
+    VISITS.insert(visit);
+}
+
+/// Notes a ring that the agent reads, or a process that has asked for its introduction.
+pub fn note_writer(number: u64) {
+    WRITERS.insert(number);
 }
 
 #[inline]
 pub fn is_copy(span: &[u8]) -> bool {
-    VISITS.get().is_some_and(|visits| {
-        visit_of(span).is_some_and(|visit| visits.lock().unwrap_or_else(PoisonError::into_inner).contains(&visit))
-    })
+    VISITS.0.get().is_some() && visit_of(span).is_some_and(|visit| VISITS.contains(visit))
+}
+
+/// Whether the stamp is `copy RING PROCESS`, and the agent knows one of the two.
+pub fn names_known_writer(stamp: &[u8]) -> bool {
+    let Some(Ok(numbers)) = stamp.strip_prefix(b"copy ").map(str::from_utf8) else { return false };
+    numbers.split(' ').take(2).any(|word| u64::from_str_radix(word, 16).is_ok_and(|number| WRITERS.contains(number)))
 }
 
 /// These plug-ins keep a span's visit in its trace state.

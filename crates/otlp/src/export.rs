@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use backtrail_model::origin::THIS_MACHINE;
-use backtrail_model::proto::{Fields, Value};
+use backtrail_model::proto::{Fields, SpanHead, Value};
 use backtrail_model::record::VERDICT_KEY;
 use backtrail_model::schema::{Message, OLD_SCOPE_SPANS, RESOURCE, SCOPE};
 use backtrail_model::trail::TrailKey;
@@ -51,6 +51,7 @@ struct Filled {
     rejected: Vec<Rejected>,
     dropped_failures: u64,
     export_delay_ms: u32,
+    unfit: Option<Text>,
 }
 
 /// `ResourceSpans` or `ScopeSpans`, which have one shape: a head, children and a schema URL.
@@ -181,7 +182,7 @@ impl Outlet {
                 while spans.peek().is_some() {
                     // Nothing may wait between noting a span as seen and sending it: the client could hang up there.
                     let permit = self.batches.reserve().await.map_err(|_| Failure::Unavailable)?;
-                    let Filled { accepted, rejected, dropped_failures, export_delay_ms } =
+                    let Filled { accepted, rejected, dropped_failures, export_delay_ms, unfit } =
                         self.fill(&mut spans, is_too_large, &mut buffer, tally)?;
                     if accepted == 0 && rejected.is_empty() && dropped_failures == 0 {
                         continue;
@@ -196,6 +197,7 @@ impl Outlet {
                         dropped_failures,
                         export_delay_ms,
                         sender,
+                        unfit,
                         taken,
                     });
                     let left_out;
@@ -240,6 +242,7 @@ impl Outlet {
                 dropped_failures: 0,
                 export_delay_ms: self.stock_delay_ms,
                 sender: None,
+                unfit: None,
                 taken: oneshot::channel().0,
             };
             self.batches.send(batch).await.map_err(|_| Failure::Unavailable)?;
@@ -257,6 +260,7 @@ impl Outlet {
     ) -> Result<Filled, Failure> {
         let (mut accepted, mut delay_ms, mut input) = (0, 0, 0);
         let (mut counted, mut rejected, mut dropped_failures) = (false, Vec::new(), 0);
+        let mut unfit = None;
         let resends = || self.resends.lock().unwrap_or_else(PoisonError::into_inner);
         for span in spans {
             match if is_source_too_large {
@@ -266,7 +270,10 @@ impl Outlet {
             } else {
                 span::append(span, out)?
             } {
-                Appended::Loose | Appended::Unfit => {
+                appended @ (Appended::Loose | Appended::Unfit) => {
+                    if appended == Appended::Unfit {
+                        unfit = Some(backtrail_rules::name(SpanHead::scan(span).name));
+                    }
                     (accepted, delay_ms) = (accepted + 1, delay_ms.max(self.stock_delay_ms))
                 }
                 Appended::Counted { export_delay_ms } => {
@@ -289,6 +296,6 @@ impl Outlet {
             resends().remove_from(out);
         }
         let export_delay_ms = if accepted == 0 && !rejected.is_empty() { self.stock_delay_ms } else { delay_ms };
-        Ok(Filled { accepted, rejected, dropped_failures, export_delay_ms })
+        Ok(Filled { accepted, rejected, dropped_failures, export_delay_ms, unfit })
     }
 }

@@ -32,6 +32,7 @@ use anyhow::Context;
 use backtrail_model::trail::TrailKey;
 use backtrail_model::{Crumb, Source};
 use backtrail_node::{TokenFile, parse};
+pub use early::note_writer;
 pub use rejected::Rejected;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -79,6 +80,8 @@ pub struct Batch {
     pub export_delay_ms: u32,
     /// The number by which a plug-in tells its process from others.
     pub sender: Option<u64>,
+    /// What that plug-in says that it cannot see.
+    pub unfit: Option<backtrail_model::Text>,
     taken: oneshot::Sender<(Vec<u8>, LeftOut)>,
 }
 

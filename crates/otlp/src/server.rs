@@ -72,6 +72,10 @@ pub struct Server {
     counters: Arc<Counters>,
 }
 
+fn sender_of(head: &Parts) -> Option<u64> {
+    u64::from_str_radix(head.headers.get(SENDER_HEADER)?.to_str().ok()?, 16).ok()
+}
+
 impl Server {
     pub fn new(
         crumb: Crumb,
@@ -162,7 +166,10 @@ impl Server {
                 Err(Failure::NoToken)
             }
             _ if !is_admitted => Err(Failure::NoToken),
-            (CRUMB_PATH, &Method::GET, _) => Ok(self.introduce()),
+            (CRUMB_PATH, &Method::GET, _) => {
+                sender_of(&head).into_iter().for_each(crate::note_writer);
+                Ok(self.introduce())
+            }
             (HTTP_PATH, &Method::POST, Some(encoding @ (Encoding::Protobuf | Encoding::Json)))
             | (GRPC_PATH, &Method::POST, Some(encoding @ Encoding::Grpc)) => {
                 let mut tally = Tally::default();
@@ -197,9 +204,8 @@ impl Server {
         tally: &mut Tally,
     ) -> Result<(), Failure> {
         let (held, start) = self.read(head, body, encoding).await?;
-        let sender = head.headers.get(SENDER_HEADER).and_then(|id| u64::from_str_radix(id.to_str().ok()?, 16).ok());
         let exporter = Exporter::of(head.headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default());
-        self.outlet.export(&held.bytes[start..], exporter, sender, tally).await
+        self.outlet.export(&held.bytes[start..], exporter, sender_of(head), tally).await
     }
 
     /// Such requests are read one at a time, so that strangers leave most of the budget to others.

@@ -278,6 +278,7 @@ fn finish(facts: &Facts, start: usize, out: &mut Vec<u8>) -> Appended {
 
     let unkept = facts.stamp.and_then(|text| match text {
         stamp::COPY => Some(Appended::Copy),
+        _ if crate::early::names_known_writer(text) => Some(Appended::Copy),
         stamp::UNFIT => Some(Appended::Unfit),
         _ => stamp::dropped_failures(text).map(|failures| Appended::Dropped { failures }),
     });

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
-use backtrail_model::trail::TrailKey;
+use backtrail_model::trail::{KEY_FILE, TrailKey};
 use backtrail_model::{Source, TraceId, service};
 use backtrail_sdk::manual::{self, Ring, Traceparent};
 use backtrail_sdk::{Attributes, Value};
@@ -70,9 +70,20 @@ impl Outlet {
         Ok((Self::new(ring), Relay(tap)))
     }
 
-    /// For a shared outlet whose folder has turned out not to be the agent's. The process must send what the relay gives it.
+    /// Removes a shared outlet's file, whose folder has turned out not to be the agent's. The relay has its records.
     pub fn take_over(&self) -> io::Result<Relay> {
-        Relay::open(&self.ring.path().ok_or(io::ErrorKind::NotFound)?)
+        self.ring.withdraw().map(Relay)
+    }
+
+    /// The stamp for an exporter's copy of a span. `process` is the value of the header `backtrail-process`.
+    ///
+    /// Until an agent has left its key in the folder, only an agent that knows this ring or process may ignore the copy.
+    pub fn copy_stamp(&self, process: &str) -> String {
+        let unconfirmed = self.ring.path().filter(|path| !path.with_file_name(KEY_FILE).exists());
+        match unconfirmed.as_deref().and_then(Path::file_stem) {
+            Some(ring) => format!("copy {} {process}", ring.display()),
+            None => "copy".into(),
+        }
     }
 
     fn new(ring: Ring) -> Self {

@@ -30,6 +30,7 @@ pub struct Api {
     pub get_global_textmap: Py<PyAny>,
     pub trail_key: Py<PyAny>,
     pub set_last_request: Py<PyAny>,
+    pub get_boundary: Py<PyAny>,
     pub get_may_stream: Py<PyAny>,
 }
 

@@ -17,6 +17,7 @@ use crate::tracer::ids_of;
 
 #[pyclass(frozen)]
 pub struct Hub {
+    #[pyo3(get)]
     pub processor: Py<PyAny>,
     /// The provider's multiple span processor.
     dispatcher: Py<PyAny>,

@@ -29,6 +29,10 @@ impl Outlet {
         Ok(Relay(self.0.take_over()?.into()))
     }
 
+    fn copy_stamp(&self, process: &str) -> String {
+        self.0.copy_stamp(process)
+    }
+
     fn introduce(&self, crumb: &str, key: &str) {
         self.0.introduce(crumb, key);
     }

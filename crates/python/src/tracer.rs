@@ -265,6 +265,7 @@ impl Tracer {
         let inner = &place.get().inner;
         if inner.is_request() {
             Api::get(py)?.set_last_request.call1(py, (span,))?;
+            claim_boundary(span)?;
             hub.requests.bind(py).set_item(place, PyWeakrefReference::new(span)?)?;
         }
         if has_listeners {
@@ -407,4 +408,15 @@ impl Tracer {
     fn note(&self, py: Python<'_>, trace: u128, stamp: &str) -> PyResult<Vec<u8>> {
         Ok(backtrail_plugin::note(&*self.fresh_origin(py)?, trace.into(), stamp))
     }
+}
+
+/// Gives the span to the request that its server has taken, unless that has one. The boundary then adds none.
+fn claim_boundary(span: &Bound<'_, Span>) -> PyResult<()> {
+    let py = span.py();
+    let (request, inner) = (Api::get(py)?.get_boundary.bind(py).call0()?, intern!(py, "inner"));
+    if !request.is_none() && request.getattr(intern!(py, "is_open"))?.is_truthy()? && request.getattr(inner)?.is_none()
+    {
+        request.setattr(inner, span)?;
+    }
+    Ok(())
 }

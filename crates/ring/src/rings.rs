@@ -138,6 +138,10 @@ impl Rings {
         self.rings.is_empty()
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = RingId> {
+        self.rings.keys().copied()
+    }
+
     /// How often the folder has been listed. It grows whenever the folder may have changed.
     pub fn listings(&self) -> u64 {
         self.listings

@@ -62,7 +62,7 @@ struct Upkeep {
     sources: Vec<u8>,
     source_count: u32,
     templates: Vec<u8>,
-    /// The current ring's file; `None` once the writer is closed.
+    /// The current ring's file; `None` once the writer is closed or withdrawn.
     file: Option<RingFile>,
     retired: Vec<Retired>,
     /// Every ring that there has been. A replaced one gives back its memory but keeps its addresses, since a thread
@@ -487,6 +487,16 @@ impl Writer {
         for (counter, dropped) in self.ring().header().dropped.0.iter().zip(dropped) {
             counter.fetch_add(dropped, Ordering::Relaxed);
         }
+    }
+
+    /// Removes the file for good, and returns a reader of what it holds and of later appends. No agent may be reading it.
+    pub fn withdraw(&self) -> io::Result<Tap> {
+        let mut upkeep = self.upkeep();
+        let path = &upkeep.file.as_ref().ok_or(io::ErrorKind::NotFound)?.path;
+        let tap = Tap::open(path)?;
+        fs::remove_file(path)?;
+        upkeep.file = None;
+        Ok(tap)
     }
 
     /// Ends the ring as the death of the process would. What was committed stays for the agent; later appends

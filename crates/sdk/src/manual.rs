@@ -147,6 +147,11 @@ impl Ring {
         self.0.writer.path()
     }
 
+    /// As [`Writer::withdraw`].
+    pub fn withdraw(&self) -> io::Result<Tap> {
+        self.0.writer.withdraw()
+    }
+
     /// An error says that the ring was removed or damaged, and cannot be replaced.
     pub fn maintain(&self) -> io::Result<()> {
         self.0.writer.maintain(Instant::now()).inspect(|()| self.name_new_traces())

@@ -25,6 +25,18 @@ pub enum Inquiry {
     /// Answered by [`FleetMatches`].
     Search(PoolSearch),
     Rates(SliceQuestion),
+    /// Answered by a list of [`UncountedService`], from before the hosts are told to clear the service that it names.
+    #[serde(serialize_with = "Since::<12>::variant")]
+    Uncounted(Option<Text>),
+}
+
+/// A service that keeps its host from vouching.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct UncountedService {
+    pub host: Text,
+    pub service: Text,
+    /// What its plug-in says that it cannot see.
+    pub reason: Option<Text>,
 }
 
 /// About the slices of rates that a coordinator or a store node holds. `backtrail_query::slices` has the answers.

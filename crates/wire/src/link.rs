@@ -160,6 +160,10 @@ pub struct Hello {
     /// It knows [`ToAgent::KeepStay`].
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub keeps_stays: bool,
+    /// The stock services that are plug-ins, each with what it says that it cannot see. An agent that gives `None` does not
+    /// know [`ToAgent::ClearService`].
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub unfit: Option<Vec<(Text, Text)>>,
 }
 
 /// What a host knows of its pools before the present one, which no coordinator need have heard of.
@@ -509,6 +513,9 @@ pub enum ToAgent {
     /// The store has been told of this host's stay.
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     ForgetStay(HostId),
+    /// An operator says that this one of [`Hello::stock_services`] has moved to a plug-in, or has gone.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    ClearService(Text),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-// Overlay prepares the plug-in's hooks for this toolchain's net/http, and prints the file that go build's -overlay takes.
+// Overlay prepares the plug-in's hooks for this toolchain's net/http and runtime, and prints the file that go build's -overlay takes.
 //
 //	go build -overlay "$(go run backtrail/overlay)"
 package main
@@ -19,26 +19,32 @@ import (
 //go:embed hooks.go.txt
 var hooks string
 
+//go:embed marks.go.txt
+var marks string
+
 // patch puts text after the one place in a file that has the anchor. None adds a line, so stack traces stay true.
 type patch struct{ file, anchor, text string }
 
 var patches = []patch{
-	{"roundtrip.go", "RoundTrip(req *Request) (*Response, error) {", "req = backtrailCall(req);"},
-	{"clientconn.go", "func (cc *ClientConn) RoundTrip(req *Request) (*Response, error) {", "req = backtrailCall(req);"},
-	{"server.go", "handler = globalOptionsHandler{}\n\t}", "; handler = backtrailServe(handler)"},
-	{"server.go", "type conn struct {", "backtrailCut backtrailCause;"},
-	{"server.go", "type response struct {", "backtrailEnd backtrailEnd;"},
-	{"server.go", "func (cr *connReader) handleReadErrorLocked(", "err error) { cr.backtrailNote(err); cr.backtrailReadError(err) }; func (cr *connReader) backtrailReadError("},
-	{"server.go", "w.c.werr = err", "; w.c.backtrailCut.note(err)"},
-	{"server.go", "\t\tw.finishRequest()", "; w.backtrailEnd.tell(c.werr)"},
-	{"h2_bundle.go", "type http2serverConn struct {", "backtrailCut backtrailCause;"},
-	{"h2_bundle.go", "type http2stream struct {", "backtrailCut backtrailCause; backtrailEnd backtrailEnd;"},
-	{"h2_bundle.go", "|| http2isClosedConnError(err)\n\t\tif clientGone {", "sc.backtrailCut.note(err);"},
-	{"h2_bundle.go", "\tdefault:\n\t\tif res.err != nil {", "sc.backtrailCut.note(err);"},
-	{"h2_bundle.go", "sc.writingFrameAsync = false\n\n\tif res.err != nil {", "sc.backtrailCut.note(res.err);"},
-	{"h2_bundle.go", "http2ConnectionError(http2ErrCodeProtocol))\n\t}\n\tif st != nil {", "st.backtrailCut.note(backtrailReset);"},
-	{"h2_bundle.go", "func (sc *http2serverConn) closeStream(st *http2stream, err error) {", "st.backtrailNote(err);"},
-	{"h2_bundle.go", "\trws.handlerDone = true\n\t", "rws.stream.backtrailEnd.tell(w.FlushError()) // In place of "},
+	{"net/http/roundtrip.go", "RoundTrip(req *Request) (*Response, error) {", "req = backtrailCall(req);"},
+	{"net/http/clientconn.go", "func (cc *ClientConn) RoundTrip(req *Request) (*Response, error) {", "req = backtrailCall(req);"},
+	{"net/http/server.go", "handler = globalOptionsHandler{}\n\t}", "; handler = backtrailServe(handler)"},
+	{"net/http/server.go", "type conn struct {", "backtrailCut backtrailCause;"},
+	{"net/http/server.go", "type response struct {", "backtrailEnd backtrailEnd;"},
+	{"net/http/server.go", "func (cr *connReader) handleReadErrorLocked(", "err error) { cr.backtrailNote(err); cr.backtrailReadError(err) }; func (cr *connReader) backtrailReadError("},
+	{"net/http/server.go", "w.c.werr = err", "; w.c.backtrailCut.note(err)"},
+	{"net/http/server.go", "\t\tw.finishRequest()", "; w.backtrailEnd.tell(c.werr)"},
+	{"net/http/h2_bundle.go", "type http2serverConn struct {", "backtrailCut backtrailCause;"},
+	{"net/http/h2_bundle.go", "type http2stream struct {", "backtrailCut backtrailCause; backtrailEnd backtrailEnd;"},
+	{"net/http/h2_bundle.go", "|| http2isClosedConnError(err)\n\t\tif clientGone {", "sc.backtrailCut.note(err);"},
+	{"net/http/h2_bundle.go", "\tdefault:\n\t\tif res.err != nil {", "sc.backtrailCut.note(err);"},
+	{"net/http/h2_bundle.go", "sc.writingFrameAsync = false\n\n\tif res.err != nil {", "sc.backtrailCut.note(res.err);"},
+	{"net/http/h2_bundle.go", "http2ConnectionError(http2ErrCodeProtocol))\n\t}\n\tif st != nil {", "st.backtrailCut.note(backtrailReset);"},
+	{"net/http/h2_bundle.go", "func (sc *http2serverConn) closeStream(st *http2stream, err error) {", "st.backtrailNote(err);"},
+	{"net/http/h2_bundle.go", "\trws.handlerDone = true\n\t", "rws.stream.backtrailEnd.tell(w.FlushError()) // In place of "},
+	{"runtime/runtime2.go", "labels          unsafe.Pointer", "; backtrailMark any"},
+	{"runtime/proc.go", "\tgp.labels = nil", "; gp.backtrailMark = nil"},
+	{"runtime/proc.go", "newg.labels = mp.curg.labels", "; newg.backtrailMark = mp.curg.backtrailMark"},
 }
 
 func main() {
@@ -58,7 +64,7 @@ func prepare() (string, error) {
 	if err := errors.Join(err, cacheErr); err != nil {
 		return "", err
 	}
-	source := filepath.Join(strings.TrimSpace(string(root)), "src", "net", "http")
+	source := filepath.Join(strings.TrimSpace(string(root)), "src")
 	files, err := patched(source)
 	if err != nil {
 		return "", err
@@ -76,7 +82,7 @@ func prepare() (string, error) {
 }
 
 func patched(source string) (map[string]string, error) {
-	files := map[string]string{"backtrail.go": hooks}
+	files := map[string]string{"net/http/backtrail.go": hooks, "runtime/backtrail.go": marks}
 	for _, p := range patches {
 		if files[p.file] == "" {
 			text, err := os.ReadFile(filepath.Join(source, p.file))

@@ -32,7 +32,7 @@ const ASKING_WORKER = `
     Atomics.store(done, 0, 1);
     Atomics.notify(done, 0);
   };
-  const read = (response) => response.statusCode === 200 ? text(response).then(finish, () => finish("")) : finish(response.statusCode === 404 ? false : "");
+  const read = (response) => response.statusCode === 200 ? text(response).then(finish, () => finish("")) : finish(response.statusCode < 500 && response.statusCode !== 401 ? false : "");
   require("node:http").get(url, { headers, agent: false, signal: AbortSignal.timeout(${TIMEOUT_MS}) }, read).on("error", ({ code }) => finish(/^HPE_/.test(code) ? false : ""));
 `;
 
@@ -41,6 +41,12 @@ class Refusal extends Error {}
 
 /** The agent has answered 401. */
 class Unauthorized extends Error {}
+
+/** The endpoint has answered as neither an agent does, nor a proxy whose agent is down. */
+class Stranger extends Error {}
+
+/** @type {(error: unknown) => boolean} Also for an answer in another protocol, or one that is not JSON. */
+const isStrangers = (error) => error instanceof Stranger || error instanceof SyntaxError || /^HPE_/.test(Object(error).code);
 
 /**
  * @param {string} endpoint
@@ -88,7 +94,8 @@ async function send(url, body) {
   const content = await text(response);
   if (response.statusCode === 200) return content;
   if (response.statusCode === 401) throw new Unauthorized();
-  const Failure = response.statusCode === 400 || response.statusCode === 413 ? Refusal : Error;
+  const status = Number(response.statusCode);
+  const Failure = !body && status < 500 ? Stranger : status === 400 || status === 413 ? Refusal : Error;
   throw new Failure(`${method} ${url} answered ${response.statusCode}`);
 }
 
@@ -151,4 +158,4 @@ class Hotline {
   }
 }
 
-module.exports = { Hotline, Refusal, SUPPRESS_TRACING, Unauthorized, addressOf, agentAddress, agentHeaders, ask, askAndWait, ownWork, send };
+module.exports = { Hotline, PROCESS, Refusal, SUPPRESS_TRACING, Unauthorized, addressOf, agentAddress, agentHeaders, ask, askAndWait, isStrangers, ownWork, send };

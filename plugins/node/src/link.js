@@ -1,9 +1,8 @@
 "use strict";
 // The way to the agent: a ring if this process can reach the agent's folder, and otherwise OTLP from a timer.
 
-const { mkdirSync, statSync } = require("node:fs");
+const { existsSync, mkdirSync, statSync } = require("node:fs");
 const { dirname, resolve } = require("node:path");
-const { diag } = require("@opentelemetry/api");
 const agent = require("./agent.js");
 const native = require("./native.js");
 const { Outbox } = require("./outbox.js");
@@ -24,6 +23,8 @@ const HEARTBEAT_TRACE = "f".repeat(32);
  */
 
 class Link {
+  /** What an exporter's copy of a recorded span says. */
+  copyStamp = "copy";
   /** @type {[crumb: string, key: string] | undefined} The agent's crumb and the fleet's key for trails, once it has answered. */
   #introduction;
   /** The endpoint has answered as no agent does. It may be a Collector, which passes the exporter's spans on. */
@@ -38,7 +39,7 @@ class Link {
   #relayed;
   /** @type {import("./native.js").Relay | null} Reads that ring. */
   #relay = null;
-  /** @type {import("./native.js").Relay | undefined} Reads the ring of a folder that was taken for the agent's before any had answered, and is not. */
+  /** @type {{outlet: Outlet, relay: import("./native.js").Relay} | undefined} The ring of a folder that was taken for the agent's before any had answered, and is not. */
   #stray;
   // While the agent is down, failures wait for the timer like the rest.
   #outbox = new Outbox(() => this.#introductionExpires > 0 && queueMicrotask(() => this.flush()));
@@ -71,10 +72,10 @@ class Link {
    * @returns {Outlet | undefined}
    */
   outlet() {
-    if (!this.#ring && !this.#introduction) {
+    if (!this.#ring && !this.#introduction && this.#mayAwaitAgent()) {
       try {
         // The agent is down, or has yet to start. It will read its folder when it is up.
-        if (!this.#isMisdirected) mkdirSync(this.#folder, { recursive: true, mode: 0o700 });
+        mkdirSync(this.#folder, { recursive: true, mode: 0o700 });
       } catch {
         // The spans are then left to the SDK's exporter.
       }
@@ -87,6 +88,30 @@ class Link {
       this.#relay = this.#relayed.takeRelay();
     }
     return this.#relayed;
+  }
+
+  #mayAwaitAgent() {
+    return !this.#isMisdirected || existsSync(resolve(this.#folder, "trail.key"));
+  }
+
+  #noteStranger() {
+    this.#isMisdirected = true;
+    if (this.#introduction || !this.#ring || this.#mayAwaitAgent()) return;
+    this.#withdraw(this.#ring);
+    this.#ring = undefined;
+  }
+
+  /**
+   * Removes the ring's file. Its records wait in the outbox, for an agent that may yet answer.
+   * @param {Outlet} outlet
+   */
+  #withdraw(outlet) {
+    try {
+      this.#stray = { outlet, relay: outlet.takeOver() };
+      this.#rings.delete(this.#folder);
+    } catch {
+      // The exporter has had the same spans.
+    }
   }
 
   hasMetAgent() {
@@ -110,7 +135,7 @@ class Link {
   /** Moves what has been recorded without the agent's folder to the outbox, which sends a failure at once. */
   relay() {
     this.#checkVouching();
-    for (const relay of [this.#stray, this.#relay]) relay?.read(this.#outbox.delayMs).forEach((line) => this.#outbox.write(line));
+    for (const relay of [this.#stray?.relay, this.#relay]) relay?.read(this.#outbox.delayMs).forEach((line) => this.#outbox.write(line));
   }
 
   /** Without the folder, the agent learns of a loss from the visit that it leaves short or open. */
@@ -142,19 +167,19 @@ class Link {
         const folder = this.#meetAgent(await agent.ask(this.address));
         this.#introductionExpires = performance.now() + INTRODUCTION_LIFE_MS;
         if (!(this.#ring && this.#vouches && this.#hooks.seesCalls())) this.#writeHeartbeat();
-        this.#warn(this.#ring ? "" : `Backtrail cannot see this process die, because it cannot write to ${folder}`);
+        this.#warn(this.#ring ? "" : `Backtrail cannot prove traces complete, or see this process die, because it cannot write to ${folder}`);
       }
       this.#outbox.noteDrops(this.#hooks.origin);
       await this.#outbox.send(`http://${this.address}/v1/traces`);
       for (const line of this.#ring ? [] : [this.#outbox.hotline, this.#outbox.overflow]) await line.keepOpen(this.address);
     } catch (error) {
       this.#introductionExpires = 0;
+      if (agent.isStrangers(error)) this.#noteStranger();
       if (error instanceof agent.Unauthorized) {
         const advice = "Set OTEL_EXPORTER_OTLP_HEADERS to authorization=Bearer%20TOKEN";
-        // The SDK's own log is off by default, and this does not mend itself.
-        return this.#warn(`The Backtrail agent at ${this.address} answers 401, since it wants its token. ${advice}`, (text) => process.emitWarning(text));
+        return this.#warn(`The Backtrail agent at ${this.address} answers 401, since it wants its token. ${advice}`);
       }
-      this.#warn(`No Backtrail agent answers at ${this.address}; still trying: ${error}`);
+      this.#warn(`No Backtrail agent answers at ${this.address}; still trying`);
     }
   }
 
@@ -167,8 +192,8 @@ class Link {
     if (!/^[\w-]{12}$/.test(crumb)) throw new Error("malformed crumb");
     const guessed = this.#introduction ? undefined : this.#ring;
     this.#attach([this.#folder, rings].find((folder) => identify(folder) === id));
-    this.#introduction = [crumb, String(key)];
-    if (guessed && guessed !== this.#ring) this.#stray = guessed.takeOver();
+    [this.#introduction, this.copyStamp] = [[crumb, String(key)], "copy"];
+    if (guessed && guessed !== this.#ring) this.#withdraw(guessed);
     for (const outlet of [...this.#rings.values(), this.#relayed]) outlet?.introduce(...this.#introduction);
     this.#hooks.onAgent();
     return rings;
@@ -183,17 +208,18 @@ class Link {
       this.#rings.set(folder, ring);
       ring.maintain();
       this.#ring = ring;
+      if (!this.#introduction) this.copyStamp = ring.copyStamp(agent.PROCESS);
     } catch {
       // The folder is not this user's to write in, or is full. The next introduction tries again.
     }
   }
 
   /**
+   * The SDK's own log is off by default.
    * @param {string} warning
-   * @param {(text: string) => void} log
    */
-  #warn(warning, log = diag.warn) {
-    if (warning && warning !== this.#warning) log(warning);
+  #warn(warning) {
+    if (warning && warning !== this.#warning) process.emitWarning(warning);
     this.#warning = warning;
   }
 }

@@ -8,8 +8,9 @@ export class Outlet {
   static shared(dataDir: string, own: number): Outlet;
   static relayed(own: number): Outlet;
   takeRelay(): Relay | null;
-  /** For a shared outlet whose folder has turned out not to be the agent's. */
+  /** Removes a shared outlet's file, whose folder has turned out not to be the agent's. */
   takeOver(): Relay;
+  copyStamp(process: string): string;
   introduce(crumb: string, key: string): void;
   /** Throws if the ring was removed or damaged, and cannot be replaced. */
   maintain(): void;

@@ -2,7 +2,7 @@
 // Patches the W3C propagator's class, because applications also use instances of their own.
 
 const { ServerResponse } = require("node:http");
-const { SpanKind, createContextKey, defaultTextMapGetter, diag, trace } = require("@opentelemetry/api");
+const { SpanKind, createContextKey, defaultTextMapGetter, trace } = require("@opentelemetry/api");
 const { injections } = require("./bundled.js");
 const { API_GLOBALS } = require("./globals.js");
 const { onLoad } = require("./modules.js");
@@ -48,7 +48,7 @@ class Propagators {
     if (propagator !== this.#checked) {
       this.#checked = propagator;
       this.#seesCalls = propagator !== undefined && this.#patch(propagator);
-      if (!this.#seesCalls) diag.warn("Backtrail cannot prove traces complete unless OTEL_PROPAGATORS includes tracecontext");
+      if (!this.#seesCalls) process.emitWarning("Backtrail cannot prove traces complete unless OTEL_PROPAGATORS includes tracecontext");
     }
     return this.#seesCalls;
   }

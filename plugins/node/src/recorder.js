@@ -223,7 +223,7 @@ class Recorder {
   stamp(span) {
     if (span.links.length > 0) applyLimit(span);
     // Not through `setAttribute`, whose limits could cut the stamp or drop it.
-    if (delivers(span)) span.attributes[STAMP_KEY] = "copy";
+    if (delivers(span)) span.attributes[STAMP_KEY] = this.#link.copyStamp;
   }
 
   /** @param {ReadableSpan} span */

@@ -9,7 +9,9 @@ import pytest
 import uvicorn
 from conftest import INBOUND, outlines
 from opentelemetry.instrumentation.flask import FlaskInstrumentor
+from opentelemetry.trace import SpanKind
 from servers import answering, traced
+from uvicorn.middleware.wsgi import _WSGIMiddleware
 from werkzeug.serving import make_server
 
 from backtrail_opentelemetry import boundary
@@ -119,6 +121,33 @@ def test_so_is_an_asgi_request(sdk, is_reached, status, spans):
         await asyncio.create_task((inner if is_reached else refuse)(*arguments))
 
     assert (ask_uvicorn(app, lambda reader: reader.read())[0], judged(sdk)) == (status, spans)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+@pytest.mark.parametrize(
+    ("middleware", "status", "spans"),
+    [
+        (lambda inner: inner, 200, [("GET /", 0)]),
+        (passes_lazily, 200, [("GET /", 0)]),
+        (answers("503 Service Unavailable"), 503, [("HTTP", 2)]),
+    ],
+)
+def test_a_wsgi_request_has_one_span_under_uvicorns_adapter(sdk, middleware, status, spans):
+    app = _WSGIMiddleware(middleware(flask_app(sdk)))
+    assert (ask_uvicorn(app, lambda reader: reader.read())[0], judged(sdk)) == (status, spans)
+    app.executor.shutdown()
+
+
+def test_a_server_span_that_is_made_by_hand_is_its_requests_only_one_however_long_it_lasts(sdk, monkeypatch):
+    monkeypatch.setattr("backtrail_opentelemetry.boundary._UNSEEN_FOR_NS", 0)
+
+    def app(environ, start):
+        with sdk.tracer.start_as_current_span("quote", kind=SpanKind.SERVER):
+            (watcher := threading.Thread(target=sdk.processor.catch_up)).start()
+            watcher.join()
+            return answers("200 OK")(None)(environ, start)
+
+    assert (ask_werkzeug(app), judged(sdk)) == (200, [("quote", 0)])
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning", "ignore::ResourceWarning")

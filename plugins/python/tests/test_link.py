@@ -11,7 +11,7 @@ from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
-from conftest import INBOUND, KEY, SIGNATURE, TRAIL, KnownIssue, outlines
+from conftest import INBOUND, KEY, SIGNATURE, TRAIL, outlines
 from opentelemetry.sdk.trace.export import BatchSpanProcessor
 from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanExporter
 
@@ -65,18 +65,18 @@ def test_a_process_whose_endpoint_is_a_collector_makes_no_folder_and_leaves_its_
     assert (link_to(sdk, agent).outlet(), agent.rings.exists()) == (None, False)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the folder that it made passes for an agent's")
-def test_known_issue_a_process_that_starts_before_its_collector_leaves_its_spans_to_the_exporter(
-    sdk, agent, monkeypatch
+@pytest.mark.parametrize("has_agent", [False, True])
+def test_a_process_that_starts_before_its_collector_keeps_its_ring_only_if_an_agent_has_left_its_key(
+    sdk, agent, monkeypatch, has_agent
 ):
     agent.up = False
-    agent.rings.rmdir()
+    if has_agent:
+        (agent.rings / "trail.key").write_text(KEY)
     link = link_to(sdk, agent)
-    link.outlet()
+    assert link.outlet() and (link.copy_stamp == "copy") == has_agent
     monkeypatch.setattr(agent.RequestHandlerClass, "do_GET", lambda handler: handler.send_error(404))
     link.flush()
-    if link.outlet():
-        raise KnownIssue("its spans go to a ring that nobody reads")
+    assert (link.outlet() is not None, any(agent.rings.glob("*.ring"))) == (has_agent, has_agent)
 
 
 @pytest.mark.parametrize("is_agents", [True, False])

@@ -51,6 +51,7 @@ mod tests;
 mod triggers;
 mod unbegun;
 mod unchecked;
+mod uncounted;
 mod undecided;
 mod visits;
 mod waiting;
@@ -184,6 +185,7 @@ pub struct Agent {
     totals: Totals,
     changes: Changes,
     sources: Sources,
+    unfit: uncounted::Unfit,
     templates: Learner,
     /// For each live process, the pool's number for each of its templates, or zero where that is not known yet.
     adopted: Map<u64, Vec<u16>>,
@@ -265,6 +267,7 @@ impl Agent {
             changes: Changes::default(),
             // With the totals, the three budgets leave some of the journal for changes between snapshots.
             sources: Sources::new(key, journal / 5),
+            unfit: Default::default(),
             templates: Learner::new(journal / 10),
             adopted: new_map(key),
             pins: Pins::new(key, for_pins, pool.log.most_carried()),
@@ -365,6 +368,7 @@ impl Agent {
             ToAgent::Welcome => self.send_pong(link),
             ToAgent::KeepStay(stay) => self.keep_stay(link, *stay),
             ToAgent::ForgetStay(id) => self.reports.stays.forget(id),
+            ToAgent::ClearService(service) => self.clear_service(&service),
             ToAgent::Thresholds(thresholds) => {
                 for (trace, cause) in self.judge.set_thresholds(thresholds, now.ms) {
                     self.fire(trace, Class::Slow, now.unix_us, cause, b"");
@@ -461,6 +465,7 @@ impl Agent {
         self.date_late_work();
         self.sweep_refused();
         self.expire_sources();
+        self.expire_unfit();
         self.retire_templates();
     }
 }

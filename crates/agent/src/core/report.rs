@@ -212,6 +212,7 @@ impl Agent {
             pool_made_at_ms: self.pool.created_ms,
             horizon_ms: self.settings.horizon_ms,
             stock_services,
+            unfit: Some(self.unfit_services()),
             copy_ends_at_ms: self.totals.copy_ends_ms,
             lineage: self.reports.hello.lineage,
             keeps_stays: true,

@@ -35,13 +35,19 @@ pub struct Held {
     pub source: Arc<Source>,
     /// The live process that records under it.
     pub process: Option<u64>,
-    /// It was a process's, which has died. With no process and without this, it is an exporter's.
+    /// It was a process's, which has died, or an exporter's that an operator has cleared. With no process and without this, it is an exporter's.
     pub has_died: bool,
     /// Tells it from earlier sources of the same number. Never zero.
     pub generation: u32,
     /// When it got its number.
     pub since_ms: u64,
     pub used_ms: u64,
+}
+
+impl Held {
+    fn is_exporters(&self) -> bool {
+        self.process.is_none() && !self.has_died
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -129,16 +135,31 @@ impl Sources {
     }
 
     pub fn exported_services(&self) -> Vec<Text> {
-        self.services_where(|held| held.process.is_none() && !held.has_died)
+        self.services_where(Held::is_exporters)
+    }
+
+    /// Treats a service's exporters as dead, unless one has been used since the time. Its name is as it may leave the host.
+    pub fn retire_exporter(&mut self, is_named: impl Fn(&str) -> bool, quiet_since_ms: u64) -> bool {
+        let own = self.iter().filter(|(_, held)| held.is_exporters() && is_named(&self.shown_service(held)));
+        let own = Vec::from_iter(own.map(|(number, held)| (number, held.used_ms)));
+        let is_quiet = own.iter().all(|&(_, used_ms)| used_ms < quiet_since_ms);
+        if is_quiet {
+            own.into_iter().for_each(|(number, used_ms)| self.note_death(number, used_ms));
+        }
+        is_quiet
+    }
+
+    /// The name that stands for lost names is no service's, and coordinators look for it.
+    fn shown_service<'a>(&self, held: &'a Held) -> Cow<'a, Text> {
+        match &held.source.service {
+            name if name == UNNAMED_EXPORTERS => Cow::Borrowed(name),
+            name => self.redactor.service(name),
+        }
     }
 
     fn services_where(&self, is_wanted: impl Fn(&Held) -> bool) -> Vec<Text> {
         let wanted = self.iter().filter(|(_, held)| is_wanted(held));
-        // The name that stands for lost names is no service's, and coordinators look for it.
-        let names = BTreeSet::from_iter(wanted.map(|(_, held)| match &held.source.service {
-            name if name == UNNAMED_EXPORTERS => Cow::Borrowed(name),
-            name => self.redactor.service(name),
-        }));
+        let names = BTreeSet::from_iter(wanted.map(|(_, held)| self.shown_service(held)));
         names.into_iter().map(Cow::into_owned).collect()
     }
 
@@ -199,11 +220,13 @@ impl Sources {
     pub fn disown(&mut self, process: u64, now_ms: u64) {
         self.translations.remove(&process);
         let numbers: Vec<u32> = self.numbers.get(&Some(process)).into_iter().flat_map(Map::values).copied().collect();
-        for number in numbers {
-            let held = self.take(number, now_ms).expect("the number was listed");
-            self.put(number, Held { process: None, has_died: true, ..held });
-            self.unsaved.push(number);
-        }
+        numbers.into_iter().for_each(|number| self.note_death(number, now_ms));
+    }
+
+    fn note_death(&mut self, number: u32, now_ms: u64) {
+        let held = self.take(number, now_ms).expect("the number was listed");
+        self.put(number, Held { process: None, has_died: true, ..held });
+        self.unsaved.push(number);
     }
 
     /// The sources that no process owns and nothing has used since `before_ms`.

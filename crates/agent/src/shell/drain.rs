@@ -39,6 +39,11 @@ pub struct Drain {
     pub bytes: u64,
 }
 
+/// An exporter may still hold copies of what a ring got before this agent started.
+fn note_writers(rings: &Rings) {
+    rings.ids().for_each(|ring| backtrail_otlp::note_writer(ring.0));
+}
+
 impl Drain {
     pub fn open(
         data_dir: &Path,
@@ -61,6 +66,7 @@ impl Drain {
         for process in vanished.into_iter().filter(|&process| !rings.contains(RingId(process))) {
             agent.ingest(clock(), &Batch { corrupt: true, closed: true, ..Batch::new(Feed::Process(process)) });
         }
+        note_writers(&rings);
         Ok(Self { rings, spools, last_ms: now.ms, interval_ms: 0, bytes: 0 })
     }
 
@@ -97,7 +103,11 @@ impl Drain {
         if drained.again {
             self.once(agent, clock);
         }
-        self.bytes += self.spools.drain(agent, clock, self.rings.listings() != listings) as u64;
+        let has_listed = self.rings.listings() != listings;
+        if has_listed {
+            note_writers(&self.rings);
+        }
+        self.bytes += self.spools.drain(agent, clock, has_listed) as u64;
         let longest_ms = if self.rings() == 0 { NO_RINGS_MS } else { LONGEST_MS };
         // It speeds up at once and slows down by steps, since bursts come in groups.
         self.interval_ms = wanted_ms(now.ms - self.last_ms, drained).min(2 * self.interval_ms + 1).clamp(1, longest_ms);

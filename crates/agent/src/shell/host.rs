@@ -104,6 +104,7 @@ impl Host {
         let left_out = self
             .agent
             .ingest(now, &Batch { sources: std::slice::from_ref(&export.source), records: &export.records, ..batch });
+        export.unfit.as_ref().inspect(|reason| self.agent.note_unfit(&export.source.service, reason));
         self.agent.note_rejected(now, &export.source, &export.rejected);
         self.agent.commit();
         export.taken(left_out);

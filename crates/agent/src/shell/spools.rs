@@ -220,6 +220,7 @@ fn drain_one(
             throttled!(warn, ?reason, "a plug-in's hook does not fit, so this host's answers are unverified");
             // Like a stock SDK, the process may have visits and calls that it never tells of.
             agent.ingest(clock(), &Batch { sources, ..Batch::new(Feed::Exporter { delay_ms: UNFIT_DELAY_MS }) });
+            sources.first().inspect(|own| agent.note_unfit(&own.service, reason));
         }
         agent.set_receipt(sequence);
         agent.commit();

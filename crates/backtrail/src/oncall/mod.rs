@@ -16,5 +16,6 @@ mod text;
 pub mod thresholds;
 pub mod trace;
 pub mod trigger;
+pub mod uncounted;
 mod versions;
 mod waterfall;

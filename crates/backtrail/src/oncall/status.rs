@@ -142,13 +142,18 @@ struct Refusal {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(&args.client)?;
     let read = |path| client.read::<Value>(path, &[]);
-    let (cluster, fleet, ledger, certificates) =
-        tokio::join!(read("cluster"), read("fleet"), read("ledger"), read("certificates"));
+    let (cluster, fleet, ledger, certificates, uncounted) = tokio::join!(
+        read("cluster"),
+        read("fleet"),
+        read("ledger"),
+        read("certificates"),
+        super::uncounted::read(&client)
+    );
     let (cluster, mut out) = (cluster?, std::io::stdout());
     if args.client.json {
         let (fleet, ledger) = (fleet?, ledger?);
         let all = json!({"cluster": cluster, "hosts": fleet["hosts"], "roster_confirmed": fleet["roster_confirmed"], "ledger": ledger,
-                         "certificates": certificates?["certificates"]});
+                         "certificates": certificates?["certificates"], "uncounted": uncounted});
         return Ok(out.write_all(&JsonEscaper::default().pass(format!("{all}\n").as_bytes()))?);
     }
     // The nodes come first, since they explain why the rest may be unavailable.
@@ -158,6 +163,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     write!(out, "{}", super::versions::show(&cluster, &fleet, most))?;
     write!(out, "{}", super::certificates::warnings(&certificates?, &cluster, &fleet, most)?)?;
     writeln!(out, "{}", hosts(Vec::deserialize(&fleet["hosts"])?, most))?;
+    write!(out, "{}", super::uncounted::show(&uncounted, most))?;
     if fleet["roster_confirmed"] == false {
         writeln!(out, "{}\n", super::inventory::UNCONFIRMED)?;
     }
@@ -272,7 +278,7 @@ fn triggers(ledger: &Value, most: usize) -> anyhow::Result<String> {
     Ok(lines)
 }
 
-fn left_out(total: usize, most: usize) -> String {
+pub(super) fn left_out(total: usize, most: usize) -> String {
     if total > most { format!("and {} more: --all lists them\n", total - most) } else { String::new() }
 }
 

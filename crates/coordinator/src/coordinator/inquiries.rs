@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_model::{HostId, OperationKey, Text};
-use backtrail_wire::inquiry::{HostAnswer, HostQuestion, PoolSearch};
+use backtrail_wire::inquiry::{HostAnswer, HostQuestion, PoolSearch, UncountedService};
 use backtrail_wire::link::ToAgent;
 
 use super::Coordinator;
@@ -59,6 +59,10 @@ impl Coordinator {
     pub(crate) fn roster(&self) -> Option<Vec<(HostId, Text)>> {
         let serving = self.common.fleet.iter().filter(|(_, host)| host.may_return() && !host.info.name.is_empty());
         self.common.fleet.has_roster().then(|| serving.map(|(_, host)| (host.id, host.info.name.clone())).collect())
+    }
+
+    pub(crate) fn uncounted_services(&mut self, clear: Option<&Text>) -> Option<Vec<UncountedService>> {
+        self.common.fleet.uncounted_services(clear)
     }
 
     pub(crate) fn store_unix_ms(&self) -> Option<u64> {

@@ -126,6 +126,10 @@ pub(crate) struct Host {
     pub id: HostId,
     pub info: HostInfo,
     pub stock_services: Vec<Text>,
+    /// As in its `Hello`.
+    pub(super) unfit: Option<Vec<(Text, Text)>>,
+    /// How a gap names those services.
+    pub(crate) uncounted_names: Text,
     /// How long it watches a stored trace, once it has said.
     pub horizon: Option<Micros>,
     /// Every other pool that is known of. Until `info` is registered, one of them may prove to be the live one.

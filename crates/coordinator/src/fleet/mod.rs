@@ -20,6 +20,7 @@ mod rounds;
 mod running;
 mod services;
 mod store_step;
+mod uncounted;
 mod unkept;
 
 use backtrail_model::conceal::without_port;

@@ -68,6 +68,8 @@ impl Fleet {
         self[index].after_goodbye = after_goodbye.or(self[index].after_goodbye);
         self[index].take_lineage(lineage, now);
         self.pass_on_exporters(index, &former);
+        self[index].unfit = hello.unfit;
+        self[index].uncounted_names = self[index].describe_uncounted();
         if is_in_doubt {
             self.challenge(index);
         }

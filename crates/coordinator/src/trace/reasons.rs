@@ -169,6 +169,11 @@ impl<'a> Reasons<'a> {
         let exported_at = |host| {
             fired_at + fleet.get(host).filter(|host| host.link.is_some()).map_or(Micros::ZERO, Host::export_delay)
         };
+        let uncounted = |host, words: &'static str| {
+            let mut detail = Text::const_new(words);
+            detail.extend(fleet.get(host).map(|host| &*host.uncounted_names).filter(|names| !names.is_empty()));
+            doubt(Some(host), Doubt::NoCounts, detail, exported_at(host))
+        };
         match *obligation {
             Obligation::Visit(visit) => {
                 let mut found = self.short_visit(&visit);
@@ -184,15 +189,10 @@ impl<'a> Reasons<'a> {
             Obligation::Evicted(host) => {
                 finding(Some(host), GapReason::Evicted, "evicted records of this request", LONG_AGO)
             }
-            Obligation::Counts(host) => {
-                doubt(Some(host), Doubt::NoCounts, "its SDK keeps no counts", exported_at(host))
+            Obligation::Counts(host) => uncounted(host, "its SDK keeps no counts"),
+            Obligation::NoMore(host, Doubt::NoCounts) => {
+                uncounted(host, "has an SDK that keeps no counts, so it may hold spans that this trace lacks")
             }
-            Obligation::NoMore(host, cause @ Doubt::NoCounts) => doubt(
-                Some(host),
-                cause,
-                Text::const_new("has an SDK that keeps no counts, so it may hold spans that this trace lacks"),
-                exported_at(host),
-            ),
             Obligation::NoMore(host, cause) => self.doubted_host(host, cause),
             Obligation::NoMoreFromStockSdks => {
                 let detail = "any host whose SDK keeps no counts may hold more, and they are too many to list";

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,8 @@ var (
 	endpointPattern = regexp.MustCompile(`^\s*(?:\w+://)?([^/\s]*)`)
 	noteTrace       = trace.TraceID(bytes.Repeat([]byte{0xff}, 16))
 	errToken        = errors.New("401 Unauthorized; put its token in OTEL_EXPORTER_OTLP_HEADERS, as Authorization=Bearer%20TOKEN")
+	// errStranger is for an answer that neither an agent gives, nor a proxy whose agent is down.
+	errStranger = errors.New("not a Backtrail agent")
 )
 
 // State is what a process knows of its agent.
@@ -66,6 +69,8 @@ type Link struct {
 	introduced  time.Time
 	warning     string
 	warnOfToken sync.Once
+	// isMisdirected says that the endpoint may be a Collector, which passes the exporter's spans on.
+	isMisdirected bool
 }
 
 // Connect asks for the agent's introduction, and waits 2 s at most. The link's own notes have this source.
@@ -126,6 +131,7 @@ func (link *Link) Flush(ctx context.Context) (err error) {
 		return nil
 	}
 	link.introduced = time.Time{}
+	link.isMisdirected = link.isMisdirected || errors.Is(err, errStranger) || strings.Contains(err.Error(), "malformed HTTP")
 	if errors.Is(err, errToken) {
 		link.warnOfToken.Do(func() { otel.Handle(fmt.Errorf("the Backtrail agent at %s answers %w", link.url, err)) })
 	} else {
@@ -154,7 +160,7 @@ func (link *Link) meetAgent(ctx context.Context) error {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { address = got.Conn.RemoteAddr().String() }})
 	answer, err := link.request(ctx, http.MethodGet, "/api/v1/crumb", nil)
 	if err != nil || json.Unmarshal(answer, &introduction) != nil || !crumbPattern.MatchString(introduction.Crumb) {
-		return cmp.Or(err, errors.New(link.url+" is not a Backtrail agent"))
+		return cmp.Or(err, errStranger)
 	}
 	link.introduced = time.Now()
 	link.outbox.express.address.Store(&address)
@@ -185,12 +191,14 @@ func (link *Link) awaitAgent(state State) {
 		link.attach(state, link.folder)
 		return
 	}
+	if link.isMisdirected {
+		link.removeMirrorUnless(nil)
+		return
+	}
 	// The agent may turn out to have another folder, so the outbox keeps the lines too.
 	if link.spools[link.folder] == nil {
-		state.Delivers = identify(link.folder) != ""
 		if link.spools[link.folder], _ = newSpool(link.folder); link.spools[link.folder] != nil {
 			link.outbox.mirrorTo(link.spools[link.folder])
-			link.state.Store(&state)
 		}
 	} else {
 		// If the failure lasts, the outbox still has the lines.
@@ -217,11 +225,15 @@ func (link *Link) attach(state State, folder string) {
 	} else {
 		link.outbox.takeBack()
 	}
-	if unread := link.outbox.endMirror(); unread != nil && unread != state.Outlet {
+	link.removeMirrorUnless(state.Outlet)
+	link.state.Store(&state)
+}
+
+func (link *Link) removeMirrorUnless(used Outlet) {
+	if unread := link.outbox.endMirror(); unread != nil && unread != used {
 		delete(link.spools, link.folder)
 		unread.remove()
 	}
-	link.state.Store(&state)
 }
 
 func (link *Link) request(ctx context.Context, method, path string, body []byte) ([]byte, error) {
@@ -237,6 +249,9 @@ func (link *Link) request(ctx context.Context, method, path string, body []byte)
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusUnauthorized {
 		return nil, errToken
+	}
+	if response.StatusCode != http.StatusOK && response.StatusCode < http.StatusInternalServerError && method == http.MethodGet {
+		return nil, errStranger
 	}
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s %s answered %s", method, request.URL, response.Status)

@@ -33,16 +33,11 @@ func WasCancelledByServer(ctx context.Context) bool {
 	return errors.Is(own.Err(), context.Canceled) && (ctx == nil || ctx.Err() == nil)
 }
 
-// IsUnderTimeoutHandler reports whether the writer is or wraps that of an [http.TimeoutHandler].
-func IsUnderTimeoutHandler(w http.ResponseWriter) bool {
-	for depth := 0; w != nil && depth < maxWrappers; depth++ {
-		if reflect.TypeOf(w).String() == "*http.timeoutWriter" {
+// descends reports whether the context was made from the ancestor.
+func descends(ctx, ancestor context.Context) bool {
+	for depth := 0; ctx != nil && depth < maxWrappers; ctx, depth = wrapped(ctx), depth+1 {
+		if ctx == ancestor {
 			return true
-		}
-		if outer, isWrapper := w.(interface{ Unwrap() http.ResponseWriter }); isWrapper {
-			w = outer.Unwrap()
-		} else {
-			w = wrapped(w)
 		}
 	}
 	return false

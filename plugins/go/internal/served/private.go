@@ -1,5 +1,5 @@
 // Package served finds the facts of a request's end that no API gives: who cancelled its context, and what has become of
-// its socket. Where a version of Go lacks a field, the answer is that it does not know.
+// its response and its socket. Where a version of Go lacks a field, the answer is that it does not know.
 package served
 
 import (

@@ -1,29 +1,34 @@
 package visits
 
 import (
-	"context"
-	"runtime/pprof"
-	"unsafe"
+	"sync/atomic"
+
+	"go.opentelemetry.io/otel/trace"
 )
 
-// A call such as http.Get has no context, so only its goroutine shows whose it is. A request's goroutine gets an empty
-// set of profile labels, which its children inherit. The set's address stands for the request.
+// A call such as http.Get has no context, so only its goroutine shows whose it is. The overlay gives each goroutine
+// a mark, which its children inherit.
 
-// Go has promised to keep this: go.dev/issue/67401.
-//
-//go:linkname goroutineLabels runtime/pprof.runtime_getProfLabel
-func goroutineLabels() unsafe.Pointer
+// Marks is what the overlay makes of an http.Server.
+type Marks interface {
+	BacktrailMark() any
+	BacktrailSetMark(mark any)
+}
 
-// MarkGoroutine makes the goroutine the request's, unless it has labels already.
+// mark stands for a request. A goroutine may keep it for good, so it holds no span.
+type mark struct {
+	span trace.SpanContext
+	// hasLateGap spares the request a revision for each call of a poller that it has started.
+	hasLateGap atomic.Bool
+}
+
+// MarkGoroutine makes the goroutine the request's.
 func (r Request) MarkGoroutine() (unmark func()) {
-	if goroutineLabels() != nil {
+	marks := r.processor.Marks
+	if marks == nil {
 		return func() {}
 	}
-	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels()))
-	labels := goroutineLabels()
-	r.processor.marked.Store(labels, r.first)
-	return func() {
-		r.processor.marked.Delete(labels)
-		pprof.SetGoroutineLabels(context.Background())
-	}
+	former := marks.BacktrailMark()
+	marks.BacktrailSetMark(&mark{span: r.Span().SpanContext()})
+	return func() { marks.BacktrailSetMark(former) }
 }

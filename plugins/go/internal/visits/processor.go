@@ -28,10 +28,11 @@ type Processor struct {
 	Link *agent.Link
 	// Tracer makes the plug-in's own spans.
 	Tracer trace.Tracer
-	own    *otlp.Source
-	places places
-	// marked has a request's *place for each set of goroutine labels.
-	marked sync.Map
+	// Marks is nil in a build with no overlay.
+	Marks   Marks
+	own     *otlp.Source
+	places  places
+	leaving leaving
 	// sources has an *otlp.Source for each scopeKey.
 	sources      sync.Map
 	boot         atomic.Pointer[time.Time]
@@ -154,6 +155,7 @@ func (p *Processor) ForceFlush(ctx context.Context) error {
 func (p *Processor) Shutdown(ctx context.Context) error {
 	p.isShutDown.Store(true)
 	p.stop()
+	p.lookAtLeaving()
 	p.recordAbandoned()
 	return p.Link.Flush(ctx)
 }

@@ -3,7 +3,9 @@ package visits
 import (
 	"cmp"
 	"errors"
+	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -23,14 +25,18 @@ func (p *Processor) CheckCall(call *http.Request) {
 		return
 	}
 	span := trace.SpanContextFromContext(call.Context())
-	queries := []*place{p.places.get(span)}
-	if originOf(span).visit == 0 {
-		open, isMarked := p.marked.Load(goroutineLabels())
-		if !isMarked {
-			return
-		}
-		span = open.(*place).span.SpanContext()
-		queries = p.places.ofTrace(span.TraceID())
+	var owner *mark
+	var isQuery bool
+	if originOf(span).visit != 0 {
+		isQuery, _ = asHTTPQuery(p.places.get(span))
+	} else if owner, _ = p.Marks.BacktrailMark().(*mark); owner == nil {
+		return
+	} else {
+		span = owner.span
+		isQuery = slices.ContainsFunc(p.places.ofTrace(span.TraceID()), func(open *place) bool {
+			isQuery, address := asHTTPQuery(open)
+			return isQuery && isAddressOf(call.URL, address)
+		})
 	}
 	// A proxy copies its own caller's header.
 	isCopy, parent := false, call.Header.Get("Traceparent")
@@ -38,27 +44,37 @@ func (p *Processor) CheckCall(call *http.Request) {
 		own := request.place().span
 		span, isCopy = own.SpanContext(), own.Parent().IsRemote() && strings.Contains(parent, own.Parent().SpanID().String())
 	}
-	if (parent == "" || isCopy) && !slices.ContainsFunc(queries, isHTTPQuery) {
-		p.call(span, &Headers{})
-		p.warnOfClient.Do(func() { otel.Handle(errors.New("an HTTP client lacks backtrail.Transport, so its calls leave gaps")) })
+	if parent != "" && !isCopy || isQuery || owner != nil && !p.IsInRequest(span) && owner.hasLateGap.Swap(true) {
+		return
 	}
+	p.call(span, &Headers{})
+	p.warnOfClient.Do(func() { otel.Handle(errors.New("an HTTP client lacks backtrail.Transport, so its calls leave gaps")) })
 }
 
-// isHTTPQuery reports whether the span is an open query to a database that speaks HTTP. No database records a visit.
-func isHTTPQuery(open *place) bool {
-	if open == nil {
+// isAddressOf takes a host, with or without a port.
+func isAddressOf(target *url.URL, address string) bool {
+	if target == nil {
 		return false
+	}
+	port := cmp.Or(target.Port(), either(target.Scheme == "https", "443", "80"))
+	return address == target.Hostname() || address == net.JoinHostPort(target.Hostname(), port)
+}
+
+// asHTTPQuery reports whether the span is an open query to a database that speaks HTTP. No database records a visit.
+func asHTTPQuery(open *place) (isQuery bool, address string) {
+	if open == nil {
+		return false, ""
 	}
 	open.visit.mu.Lock()
 	defer open.visit.mu.Unlock()
 	span := open.liveSpan()
 	if span == nil {
-		return false
+		return false, ""
 	}
 	// That client sets its attributes only after the request.
 	if span.InstrumentationScope().Name == "elasticsearch-api" {
-		return true
+		return true, ""
 	}
 	system := cmp.Or(textOf(span, "db.system.name"), textOf(span, "db.system"))
-	return slices.Contains(httpDatabases, system) || system != "" && textOf(span, "http.request.method") != ""
+	return slices.Contains(httpDatabases, system) || system != "" && textOf(span, "http.request.method") != "", dialledBy(span)
 }

@@ -45,6 +45,7 @@ func (p *Processor) watch(ctx context.Context, provider *sdktrace.TracerProvider
 		p.Link.Maintain()
 		p.readBootClock()
 		p.checkGlobals(provider)
+		p.lookAtLeaving()
 		for _, open := range p.places.all() {
 			if open.looks++; open.looks > youngLooks {
 				p.lookAt(open)

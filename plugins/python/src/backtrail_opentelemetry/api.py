@@ -9,6 +9,8 @@ from opentelemetry.context.contextvars_context import ContextVarsRuntimeContext
 from opentelemetry.sdk.trace import sampling
 from opentelemetry.trace import SpanKind, propagation
 
+from .claims import CURRENT
+
 if TYPE_CHECKING:
     from .spans import Span
 
@@ -38,6 +40,7 @@ get_global_textmap = propagate.get_global_textmap
 #: The trail that the W3C propagator found, and the ID of the trace that it came with, or zero.
 trail_key = context.create_key("backtrail-trail")
 set_last_request = LAST_REQUEST.set
+get_boundary = CURRENT.get
 get_may_stream = MAY_STREAM.get
 
 # A place is kept on a span's context, which the span shares with the wrappers that stand in for it.

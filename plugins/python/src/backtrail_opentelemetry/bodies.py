@@ -15,7 +15,7 @@ from typing import Any
 from opentelemetry import context as contexts
 from opentelemetry.trace import Span, get_current_span
 
-from . import boundary, clients
+from . import claims, clients
 from .api import LAST_REQUEST, MAY_STREAM
 from .guard import suppress
 from .patches import STOCK, on_import
@@ -261,7 +261,7 @@ class _Watcher:
 
     def _watch_wsgi(self, app: _Wsgi, environ: dict[str, Any], start_response: Any, span_key: str) -> Any:
         """Leaves alone a body that is made already, and a file, for which a server has quicker ways."""
-        boundary.claim()
+        claims.claim()
         method = environ.get("REQUEST_METHOD")
         head: tuple[str, list[Any]] = "", []
 
@@ -313,7 +313,6 @@ class _Watcher:
 
         def wrap(middleware: object, server_span: Span, name: str, scope: Any, *args: Any, **kwargs: Any) -> Any:
             spans.get([]).append(server_span)
-            boundary.claim(server_span)
             if _holds_head_back(()) and scope.get("type") == "http":
                 self._processor.streams.withhold(server_span, None)
             return stock_wrap(middleware, server_span, name, scope, *args, **kwargs)
@@ -322,7 +321,7 @@ class _Watcher:
         async def call(middleware: object, scope: Mapping[str, Any], receive: object, send: object) -> Any:
             own: list[Span] = []
             spans.set(own)
-            boundary.claim()
+            claims.claim()
             reply = _Reply()
             if scope.get("type") == "http":
                 reply.is_unfinished = True

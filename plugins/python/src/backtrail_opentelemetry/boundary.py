@@ -5,7 +5,6 @@ import os
 import re
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextvars import ContextVar
 from types import ModuleType
 from typing import Any
 
@@ -14,7 +13,7 @@ from opentelemetry.context import Context
 from opentelemetry.trace import Span, SpanKind, StatusCode, Tracer
 
 from . import clients
-from .api import LAST_REQUEST
+from .claims import CURRENT, Request, unseen
 from .guard import guarded, suppress
 from .patches import on_import
 from .processor import Processor
@@ -32,39 +31,34 @@ class OuterError(Exception):
     """Never raised. It labels a 5xx that the instrumentation did not see."""
 
 
-class _Request:
-    __slots__ = ("carrier", "earlier", "inner", "is_claimed", "is_open", "own", "start_ns", "status")
-
-    def __init__(self, carrier: Mapping[str, Any]) -> None:
-        self.carrier, self.start_ns, self.earlier = carrier, time.time_ns(), LAST_REQUEST.get()
-        self.status, self.is_open, self.is_claimed = 0, True, False
-        #: The instrumentation's span, and the one that the boundary has made.
-        self.inner: Span | None = None
-        self.own: Span | None = None
-
-
-_CURRENT = ContextVar[_Request | None]("backtrail-boundary", default=None)
-#: The open requests that no instrumentation has seen.
-_unseen: dict[_Request, None] = {}
-
-
-def claim(span: Span | None = None) -> None:
-    """The current request has reached an instrumentation, which gives it a span or excludes it."""
-    if (request := _CURRENT.get()) is not None and request.is_open:
-        request.is_claimed, request.inner = True, request.inner or span
-        _unseen.pop(request, None)
-
-
 def install(processor: Processor, tracer: Tracer) -> None:
     boundary = _Boundary(processor, tracer)
     processor.chores.append(boundary.begin_old_requests)
-    os.register_at_fork(after_in_child=_unseen.clear)
+    os.register_at_fork(after_in_child=unseen.clear)
     on_import("flask.app", boundary.patch_flask)
     on_import("werkzeug.serving", boundary.patch_werkzeug)
     for name, kind in _WSGI_WORKERS.items():
         on_import(f"gunicorn.workers.{name}", functools.partial(boundary.patch_gunicorn, kind))
     for name in ("h11_impl", "httptools_impl"):
         on_import(f"uvicorn.protocols.http.{name}", boundary.patch_uvicorn)
+    on_import("uvicorn.middleware.wsgi", _patch_wsgi_adapter)
+
+
+def _patch_wsgi_adapter(module: ModuleType) -> None:
+    """Uvicorn's own adapter calls the application in a thread that lacks the request's context."""
+    stock_init = module.WSGIResponder.__init__
+
+    @functools.wraps(stock_init)
+    def init(responder: Any, app: _Wsgi, *args: Any, **kwargs: Any) -> None:
+        stock_init(responder, functools.partial(_call_for, CURRENT.get(), app), *args, **kwargs)
+
+    module.WSGIResponder.__init__ = init
+
+
+def _call_for(request: Request | None, app: _Wsgi, *args: Any) -> Iterable[bytes]:
+    # It stays set, since a lazy body may start the span.
+    CURRENT.set(request)
+    return app(*args)
 
 
 def start_request_span(tracer: Tracer, carrier: Mapping[str, Any], start_ns: int | None = None) -> Span:
@@ -106,46 +100,46 @@ class _Boundary:
     def count_loss(self) -> None:
         self._processor.count_loss()
 
-    def _begin(self, carrier: Mapping[str, Any]) -> _Request:
-        _CURRENT.set(request := _Request(carrier))
-        _unseen[request] = None
+    def _begin(self, carrier: Mapping[str, Any]) -> Request:
+        CURRENT.set(request := Request(carrier))
+        unseen[request] = None
         return request
 
-    def _start_span(self, request: _Request) -> None:
-        """Only the first caller takes the request from `_unseen`."""
-        is_first, addresses = _unseen.pop(request, False) is None, _addresses(request.carrier)
+    def _start_span(self, request: Request) -> None:
+        """Only the first caller takes the request from `unseen`."""
+        is_first, addresses = unseen.pop(request, False) is None, _addresses(request.carrier)
         if is_first and not any(re.search(url, address) for url in self._exclusions for address in addresses):
             request.own = start_request_span(self._tracer, request.carrier, request.start_ns)
 
     @guarded
     def begin_old_requests(self) -> None:
-        for request in list(_unseen):
-            if time.time_ns() >= request.start_ns + _UNSEEN_FOR_NS:
+        for request in list(unseen):
+            if request.inner is not None:
+                unseen.pop(request, None)
+            elif time.time_ns() >= request.start_ns + _UNSEEN_FOR_NS:
                 self._start_span(request)
                 if not request.is_open:
                     self._end_span(request, None)
                 elif request.own and request.status:
                     self._processor.streams.sending.add(request.own)
 
-    def _note_status(self, request: _Request, status: int) -> None:
+    def _note_status(self, request: Request, status: int) -> None:
         request.status = status
         if request.own:
             self._processor.streams.sending.add(request.own)
 
     @guarded
-    def _end(self, request: _Request, error: BaseException | None) -> None:
+    def _end(self, request: Request, error: BaseException | None) -> None:
         request.is_open = False
-        last = LAST_REQUEST.get()
-        inner = request.inner or (None if last is request.earlier else last)
-        request.earlier = request.inner = None
+        inner, request.inner = request.inner, None
         if inner is None and not request.is_claimed:
             self._start_span(request)
-        _unseen.pop(request, None)
+        unseen.pop(request, None)
         if inner is not None and (error is not None or request.status >= 500):
             self._processor.fail(inner, error or OuterError(f"answered {request.status}"))
         self._end_span(request, error)
 
-    def _end_span(self, request: _Request, error: BaseException | None) -> None:
+    def _end_span(self, request: Request, error: BaseException | None) -> None:
         span, request.own = request.own, None
         if span is None:
             return
@@ -211,7 +205,7 @@ class _Boundary:
 
         @functools.wraps(stock_call)
         def call(app: object, environ: dict[str, Any], start_response: object) -> Any:
-            if (outer := _CURRENT.get()) is not None and outer.is_open:
+            if (outer := CURRENT.get()) is not None and outer.is_open:
                 return stock_call(app, environ, start_response)
             return self.wsgi(functools.partial(stock_call, app), environ, start_response)
 

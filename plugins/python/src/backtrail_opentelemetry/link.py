@@ -64,8 +64,8 @@ class _Unauthorized(http.client.HTTPException):
     """The agent has answered 401."""
 
 
-class _NotFound(http.client.HTTPException):
-    """The endpoint has answered 404."""
+class _Stranger(http.client.HTTPException):
+    """The endpoint has answered as neither an agent does, nor a proxy whose agent is down."""
 
 
 class Link:
@@ -80,6 +80,8 @@ class Link:
         self._introduction: tuple[str, str] | None = parent._introduction if parent else None
         #: The endpoint has answered as no agent does. It may be a Collector, which passes the exporter's spans on.
         self._is_misdirected: bool = parent._is_misdirected if parent else False
+        #: What an exporter's copy of a recorded span says.
+        self.copy_stamp = "copy"
         #: The outlet in the agent's folder.
         self.ring: Outlet | None = None
         self._address, self._tracer, self._hub, self._on_agent = address, tracer, hub, on_agent
@@ -91,8 +93,8 @@ class Link:
         # Open visits may still write to an outlet that has been given up, so each is kept.
         self._rings: dict[Path, Outlet] = {}
         self._relayed: tuple[Outlet, Relay] | None = None
-        #: Reads the ring of a folder that was taken for the agent's before any had answered, and is not.
-        self._stray: Relay | None = None
+        #: The ring of a folder that was taken for the agent's before any had answered, and is not.
+        self._stray: tuple[Outlet, Relay] | None = None
         self._attaching = threading.RLock()
         self._introduction_expires = 0.0
         self._misfits_told = 0
@@ -134,13 +136,30 @@ class Link:
             self._start_thread()
         if self.ring is None and self._introduction is None:
             # The agent is down, or has yet to start. It will read its folder when it is up.
-            if not self._is_misdirected:
+            if self._may_await_agent():
                 with contextlib.suppress(OSError):
                     self._folder.parent.mkdir(0o700, parents=True, exist_ok=True)
                     self._folder.mkdir(0o700, exist_ok=True)
-            self._attach(self._folder)
+                self._attach(self._folder)
             return self.ring
         return self.ring or self._relayed_outlet()
+
+    def _may_await_agent(self) -> bool:
+        return not self._is_misdirected or os.path.exists(self._folder / "trail.key")
+
+    def _note_stranger(self) -> None:
+        with self._attaching:
+            self._is_misdirected = True
+            if self._introduction is None and not self._may_await_agent() and (guessed := self.ring):
+                self.ring = None
+                self._hub.forget()
+                self._withdraw(guessed)
+
+    def _withdraw(self, guessed: Outlet) -> None:
+        """Removes the ring's file. Its records wait in the outbox, for an agent that may yet answer."""
+        with contextlib.suppress(OSError):
+            self._stray = guessed, guessed.take_over()
+            del self._rings[self._folder]
 
     def _relayed_outlet(self) -> Outlet:
         with self._attaching:
@@ -159,7 +178,7 @@ class Link:
 
     def relay(self) -> None:
         """Moves what has been recorded without the agent's folder to the outbox."""
-        for relay in filter(None, (self._stray, self._relayed and self._relayed[1])):
+        for _, relay in filter(None, (self._stray, self._relayed)):
             for line in relay.read(Outbox.delay_ms):
                 self.outbox.write(*line)
 
@@ -184,7 +203,8 @@ class Link:
                 self.outbox.send(lambda body: self._request("POST", "/v1/traces", body))
             except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
                 self._introduction_expires, self.outbox.agent = 0.0, None
-                self._is_misdirected |= type(error) in (_NotFound, http.client.BadStatusLine)
+                if type(error) in (_Stranger, http.client.BadStatusLine, json.JSONDecodeError):
+                    self._note_stranger()
                 if isinstance(error, _Unauthorized):
                     self._warn(_UNAUTHORIZED, self._address)
                 else:
@@ -200,7 +220,7 @@ class Link:
             guessed = self.ring if self._introduction is None else None
             self._attach(next((path for path in folders if _identify(path) == agent["rings_id"]), None), (crumb, key))
             if guessed and guessed is not self.ring:
-                self._stray = guessed.take_over()
+                self._withdraw(guessed)
         self._introduction_expires = time.monotonic() + _INTRODUCTION_LIFE_S
         self._misfits_told, is_counting = len(misfits), self._on_agent()
         self._hub.forget()
@@ -223,6 +243,10 @@ class Link:
                 ring = None
             self._introduction = introduction or self._introduction
             self._introduce()
+            if self._introduction:
+                self.copy_stamp = "copy"
+            elif ring:
+                self.copy_stamp = ring.copy_stamp(self._headers["backtrail-process"])
             self.ring = ring
 
     def _introduce(self) -> None:
@@ -252,7 +276,9 @@ class Link:
         if response.status == 401:
             raise _Unauthorized
         if response.status != 200:
-            failure = {400: Refusal, 404: _NotFound, 413: Refusal}.get(response.status, http.client.HTTPException)
+            failure = Refusal if response.status in (400, 413) else http.client.HTTPException
+            if body is None and response.status < 500:
+                failure = _Stranger
             raise failure(f"{method} {path} answered {response.status}")
         self.outbox.agent = peer
         return content

@@ -6,7 +6,7 @@ from typing import Any
 
 from opentelemetry.trace import StatusCode, Tracer
 
-from .boundary import claim, start_request_span
+from .boundary import start_request_span
 from .guard import suppress
 from .patches import on_import
 
@@ -20,7 +20,6 @@ def _trace_refusals(tracer: Tracer, module: ModuleType) -> None:
     stock_refuse = module.service_unavailable
 
     async def refuse(scope: Any, receive: object, send: object) -> None:
-        claim()
         with suppress(Exception):
             span = start_request_span(tracer, scope)
             span.set_attribute("http.response.status_code", 503)

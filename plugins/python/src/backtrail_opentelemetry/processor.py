@@ -120,6 +120,9 @@ class Processor(SpanProcessor):
     def relay(self) -> None:
         self.link().after_span()
 
+    def copy_stamp(self) -> str:
+        return self._link.copy_stamp
+
     def has_listeners(self) -> bool:
         first, *others = self._dispatchers
         # The hub notices a new span processor only in the first provider.

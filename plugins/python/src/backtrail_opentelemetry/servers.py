@@ -14,7 +14,7 @@ from opentelemetry.instrumentation import utils
 from opentelemetry.propagators.textmap import Getter
 from opentelemetry.trace import Span, Tracer, get_current_span
 
-from . import bodies, boundary, clients, hangups, replies, rpc, rpc_stops, rpc_trails, websockets
+from . import bodies, claims, clients, hangups, replies, rpc, rpc_stops, rpc_trails, websockets
 from .patches import STOCK, on_import
 from .processor import Processor
 from .spans import Span as RecordedSpan
@@ -54,7 +54,7 @@ def _read_every_requests_headers() -> None:
         *args: Any,
         **kwargs: Any,
     ) -> tuple[Span, object]:
-        boundary.claim()
+        claims.claim()
         token = contexts.attach(Context()) if _is_new_request(context_carrier, context_getter) else None
         span, stock_token = stock_start(tracer, span_name, start_time, context_carrier, context_getter, *args, **kwargs)
         # Detaching the earlier token undoes both.
@@ -126,7 +126,7 @@ def _end_interrupted_django_spans(module: ModuleType) -> None:
     keys = kind._environ_span_key, kind._environ_activation_key, kind._environ_token
 
     def call(middleware: object, request: Any) -> Any:
-        boundary.claim()
+        claims.claim()
         try:
             return stock_call(middleware, request)
         except BaseException as error:

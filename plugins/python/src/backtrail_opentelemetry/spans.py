@@ -197,7 +197,7 @@ class Span(_native.Span, sdk._Span):
             self._ending_thread = None
         # A stamp must not be cut or push out an attribute, as it could through `set_attribute`.
         if self._place.has_visit or self._place.role == "entry":
-            self._values[STAMP] = "copy" if self._place.has_visit else "entry"
+            self._values[STAMP] = self._tracer.hub.processor.copy_stamp() if self._place.has_visit else "entry"
         before = vars(readable := self._readable_span()).copy()
         self._span_processor.on_end(readable)
         # Some processors rename or scrub a span at this point.

@@ -477,6 +477,32 @@ fn the_service_of_a_process_that_has_died_is_no_stock_service() {
 }
 
 #[test]
+fn a_host_vouches_again_once_each_of_its_quiet_stock_services_is_cleared() {
+    let mut rig = Rig::new(1 << 20);
+    rig.receive(0, ToAgent::ClusterVersion(Version::NEWEST));
+    let export = |rig: &mut Rig, service| {
+        let batch = Batch::new(Feed::Exporter { delay_ms: 5_000 });
+        rig.agent.ingest(rig.now, &Batch { sources: &[source(service)], ..batch });
+    };
+    let after_clearing = |rig: &mut Rig, service: &str| {
+        rig.receive(0, ToAgent::ClearService(service.into()));
+        rig.advance();
+        let ToCoordinator::Hello(hello) = rig.agent.hello() else { unreachable!() };
+        (hello.info.uncounted, hello.stock_services.join(" "))
+    };
+    ["billing", "labels"].into_iter().for_each(|service| export(&mut rig, service));
+    assert_eq!(after_clearing(&mut rig, "billing"), (true, "billing labels".into()));
+    rig.now.ms += 61_000;
+    assert_eq!(after_clearing(&mut rig, "another"), (true, "billing labels".into()));
+    assert_eq!(after_clearing(&mut rig, "billing"), (true, "labels".into()));
+    let mut rig = rig.restart();
+    rig.now.ms += 61_000;
+    assert_eq!(after_clearing(&mut rig, "labels"), (false, "".into()));
+    export(&mut rig, "billing");
+    assert_eq!(after_clearing(&mut rig, "billing"), (true, "billing".into()));
+}
+
+#[test]
 fn a_host_tells_of_its_late_work_until_that_is_stored() {
     let mut rig = Rig::new(1 << 20);
     rig.call_roll(0, &[1]);

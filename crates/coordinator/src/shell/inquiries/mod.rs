@@ -98,6 +98,9 @@ impl Inquiries {
         match inquiry {
             Inquiry::Search(search) => Some(tagged::encode(&self.search(search).await?).into()),
             Inquiry::Rates(question) => Some(lock(&self.sums).answer(&question).into()),
+            Inquiry::Uncounted(clear) => Some(
+                tagged::encode(&self.with_core(move |core| core.uncounted_services(clear.as_ref())).await??).into(),
+            ),
         }
     }
 

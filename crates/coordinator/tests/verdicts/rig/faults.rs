@@ -28,6 +28,7 @@ impl Rig {
             pool_made_at_ms,
             horizon_ms: 60_000,
             stock_services,
+            unfit: None,
             copy_ends_at_ms,
             lineage,
             keeps_stays: true,

@@ -200,6 +200,7 @@ public class OtherServers {
                         request.getInputStream().readAllBytes();
                         response.setStatus(500);
                     }
+                    case "/refuse" -> response.setStatus(413);
                     case "/outlast" -> outlast();
                     case "/stop" -> new Thread(server::shutdownNow).start();
                     case "/ok" -> writeOneByte(body);

@@ -35,6 +35,11 @@ record AgentClient(String endpoint, String headers) {
         private static final long serialVersionUID = 1;
     }
 
+    /** The endpoint has answered as neither an agent does, nor a proxy whose agent is down. */
+    static final class Stranger extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
     /** Takes the method and the path, and returns the body of a 200. */
     String request(String target, byte[] body) throws IOException {
         try (Socket socket = new Socket(Proxy.NO_PROXY)) {
@@ -46,7 +51,11 @@ record AgentClient(String endpoint, String headers) {
             if (response[0].startsWith(" 401", "HTTP/1.0".length())) {
                 throw new Unauthorized();
             }
-            if (response.length < 2 || !response[0].startsWith(" 200", "HTTP/1.0".length())) {
+            boolean isOk = response[0].startsWith(" 200", "HTTP/1.0".length());
+            if (!isOk && !response[0].isEmpty() && !response[0].startsWith(" 5", "HTTP/1.0".length())) {
+                throw new Stranger();
+            }
+            if (response.length < 2 || !isOk) {
                 throw new IOException(target + " was refused");
             }
             return response[1];

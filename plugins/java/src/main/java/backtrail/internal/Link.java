@@ -44,6 +44,8 @@ final class Link {
     private long askAgainNs = System.nanoTime();
     private String warning = "";
     private boolean hasWarnedOfToken;
+    /** The endpoint may be a Collector, which passes the exporter's spans on. */
+    private boolean isMisdirected;
 
     /**
      * What a process knows of its agent.
@@ -122,10 +124,9 @@ final class Link {
         } catch (IOException error) {
             askAgainNs = System.nanoTime();
             warnOf(error);
+            isMisdirected |= error instanceof AgentClient.Stranger;
             if (!state.delivers()) {
-                // An agent that has left its key here will read this folder when it is back. A first agent may too.
-                String key = keyInFolder();
-                state = new State(Down.UNKNOWN_CRUMB, key, outletIn(folder, !key.isEmpty()));
+                awaitAgent();
             } else if (error instanceof AgentClient.Unauthorized
                     && !keyInFolder().isEmpty()) {
                 // A revocation replaces both the token and the key.
@@ -135,10 +136,25 @@ final class Link {
         }
     }
 
+    /** An agent that has left its key here will read this folder when it is back. A first agent may too. */
+    private void awaitAgent() {
+        String key = keyInFolder();
+        if (!isMisdirected || !key.isEmpty()) {
+            state = new State(Down.UNKNOWN_CRUMB, key, outletIn(folder, !key.isEmpty()));
+        } else if (spools.containsKey(folder)) {
+            outbox.takeBack();
+            try {
+                spools.remove(folder).discard();
+            } catch (IOException error) {
+                LOG.log(Level.FINE, "cannot remove a spool that no agent reads", error);
+            }
+        }
+    }
+
     private void meetAgent(Map<String, String> introduction) throws IOException {
         String crumb = introduction.getOrDefault("crumb", "");
         if (!CRUMB.matcher(crumb).matches()) {
-            throw new IOException("not an agent");
+            throw new AgentClient.Stranger();
         }
         askAgainNs = System.nanoTime() + INTRODUCTION_LIFE_NS;
         express.open();

@@ -25,6 +25,7 @@ public final class Outcomes {
     private static final AttributeKey<String> ERROR_TYPE = AttributeKey.stringKey("error.type");
     private static final AttributeKey<Long> STATUS = AttributeKey.longKey("http.response.status_code");
     private static final Broken SHORT = new Broken("ShortResponse", "the response ended before its Content-Length");
+    private static final Broken BROKEN_OFF = new Broken("BrokenResponse", "the server broke the response off");
     private static final AttributeKey<String> ENDED_BY = AttributeKey.stringKey("backtrail.ended_by");
     /** What Spring, Tomcat, Jetty and Undertow throw at a write to a client that has left. */
     private static final Pattern CLIENT_HAS_LEFT = Pattern.compile(
@@ -32,7 +33,7 @@ public final class Outcomes {
 
     /** The same and more, by type alone, for a connection that is known to be closed. */
     private static final Pattern CLOSED_CONNECTION = Pattern.compile(
-            ".*(\\.IO|NativeIo|\\.Socket|Closed(Channel|Session|Stream)|Eof|EOF|ClientAbort|Close(Now|Connection)|ServerConnection|SslClosedEngine|QuietException.Runtime)Exception");
+            ".*(\\.IO|NativeIo|\\.Socket|Closed(Channel|Session|Stream)|Eof|EOF|ClientAbort|Close(Now|Connection)|ServerConnection|SslClosedEngine|HttpClosed|StreamReset|QuietException.Runtime)Exception");
 
     /** Those of them that only a server's own connection throws. */
     private static final Set<String> ABORTS = Set.of(
@@ -66,7 +67,7 @@ public final class Outcomes {
         if (request != null && request.ending == null) {
             request.ending = ending;
             if (ending.equals(Ending.SERVER)) {
-                fail(context, "the server broke the response off");
+                fail(request, BROKEN_OFF);
             }
         }
     }
@@ -157,7 +158,10 @@ public final class Outcomes {
     static Judged judge(Place ended, SpanData stock) {
         int status = statusOf(ended, stock);
         String ending = ended.failure == null ? endingOf(ended, stock) : null;
-        if (ending == null) {
+        if (Ending.SERVER.equals(ending)) {
+            ended.failure = BROKEN_OFF;
+        }
+        if (ending == null || ended.failure != null) {
             return new Judged(ended.role, withFailure(ended, stock));
         }
         SpanData span = withStatus(stock, status);

@@ -6,7 +6,8 @@ import java.util.List;
 public final class Bodies {
     static final String SHORT = "the response ended before its Content-Length";
     /** With one of these headers, a proxy supplies the body. */
-    static final List<String> SENDFILE_HEADERS = List.of("x-accel-redirect", "x-sendfile", "x-lighttpd-send-file");
+    public static final List<String> SENDFILE_HEADERS =
+            List.of("x-accel-redirect", "x-sendfile", "x-lighttpd-send-file");
 
     private Bodies() {}
 
@@ -15,7 +16,7 @@ public final class Bodies {
         return String.valueOf(error.getMessage()).matches(".*(Broken pipe|Connection reset).*");
     }
 
-    static boolean isOwed(String method, int status) {
+    public static boolean isOwed(String method, int status) {
         return status >= 200 && status != 204 && status != 205 && status != 304 && !method.equals("HEAD");
     }
 }

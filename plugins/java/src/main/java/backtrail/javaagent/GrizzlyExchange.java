@@ -3,6 +3,7 @@ package backtrail.javaagent;
 import backtrail.internal.Ending;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.context.Context;
+import io.opentelemetry.context.Scope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.glassfish.grizzly.Connection;
 import org.glassfish.grizzly.filterchain.FilterChainContext;
 import org.glassfish.grizzly.http.HttpContent;
 import org.glassfish.grizzly.http.HttpPacket;
+import org.glassfish.grizzly.http.HttpPacketParsing;
 import org.glassfish.grizzly.http.HttpResponsePacket;
 
 /** Follows a request of Grizzly's to the end of its body. The stock span ends with the header. Not for applications. */
@@ -40,14 +42,26 @@ public final class GrizzlyExchange implements CloseListener<Closeable, CloseType
         Hooks.OWES.accept(request, () -> declared - written);
     }
 
+    /**
+     * The stock advice would begin a span for each part of a body that comes once its response has begun. It begins
+     * none inside the request's own context. Returns null for any other read.
+     */
+    public static Scope beforeRead(FilterChainContext at, Object reading) {
+        boolean isBody = reading instanceof HttpPacketParsing packet && packet.isHeaderParsed();
+        // A read that the handler does not make has attributes of its own, so the connection keeps that context.
+        return isBody && at.getConnection().getAttributes().getAttribute(KEY) instanceof Context request
+                ? request.makeCurrent()
+                : null;
+    }
+
     public static void onRead(FilterChainContext at) {
         GrizzlyExchange last = of(at);
-        // The stock advice begins a second span if a body comes on after its response has begun.
         if ((last == null || last.release == null)
                 && stockContext(at) instanceof Context request
                 && (last == null || last.request != request)) {
             GrizzlyExchange exchange = new GrizzlyExchange(at.getConnection(), request);
             at.getAttributes().setAttribute(KEY, exchange);
+            at.getConnection().getAttributes().setAttribute(KEY, request);
             at.getConnection().addCloseListener(exchange);
         }
     }

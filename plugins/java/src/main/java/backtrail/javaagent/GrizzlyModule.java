@@ -3,12 +3,14 @@ package backtrail.javaagent;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
+import io.opentelemetry.context.Scope;
 import io.opentelemetry.javaagent.extension.instrumentation.InstrumentationModule;
 import io.opentelemetry.javaagent.extension.instrumentation.TypeInstrumentation;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
+import org.glassfish.grizzly.attributes.Attribute;
 import org.glassfish.grizzly.filterchain.FilterChainContext;
 import org.glassfish.grizzly.filterchain.FilterChainEvent;
 import org.glassfish.grizzly.http.HttpServerFilter;
@@ -44,12 +46,22 @@ public final class GrizzlyModule extends InstrumentationModule {
                         "GrizzlyModule$WriteAdvice"));
     }
 
-    /** Runs once the stock advice has begun a request's span. */
+    /** Runs around the stock advice, which begins a request's span. */
     public static final class ReadAdvice {
         private ReadAdvice() {}
 
-        @Advice.OnMethodExit(suppress = Throwable.class)
-        public static void onExit(@Advice.Argument(0) FilterChainContext at) {
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        public static Scope onEnter(
+                @Advice.Argument(0) FilterChainContext at,
+                @Advice.FieldValue("httpRequestInProcessAttr") Attribute<?> reading) {
+            return GrizzlyExchange.beforeRead(at, reading.get(at.getConnection()));
+        }
+
+        @Advice.OnMethodExit(onThrowable = Throwable.class, suppress = Throwable.class)
+        public static void onExit(@Advice.Argument(0) FilterChainContext at, @Advice.Enter Scope scope) {
+            if (scope != null) {
+                scope.close();
+            }
             GrizzlyExchange.onRead(at);
         }
     }

@@ -1,0 +1,88 @@
+package backtrail.quarkus;
+
+import backtrail.internal.Ending;
+import backtrail.internal.Replies;
+import backtrail.internal.Response;
+import backtrail.javaagent.Bodies;
+import io.opentelemetry.context.Context;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.StreamResetException;
+import io.vertx.ext.web.RoutingContext;
+import java.util.OptionalInt;
+
+/** How much of a response is written, and which side ended it. Quarkus's span shows neither. */
+final class VertxExchange implements Response {
+    private static final String KEY = "backtrail";
+
+    private final Context request = Context.current();
+    private final HttpServerResponse response;
+    private final String method;
+    /** May be null. */
+    private final Closer closer;
+
+    private volatile int status;
+    /** Negative if no length is owed. */
+    private volatile long declared = -1;
+
+    private volatile boolean wasReset;
+
+    private VertxExchange(RoutingContext at) {
+        response = at.response();
+        method = at.request().method().name();
+        closer = Closer.of(at.request().connection());
+    }
+
+    static void watch(RoutingContext at) {
+        // A request that is rerouted comes here again, and has lost its handlers for the header's end.
+        VertxExchange exchange = (VertxExchange) at.data().computeIfAbsent(KEY, key -> new VertxExchange(at));
+        Replies.prepare(exchange.request, exchange);
+        at.addHeadersEndHandler(nothing -> exchange.begin());
+        at.addEndHandler(end -> exchange.wasReset |= end.cause() instanceof StreamResetException);
+    }
+
+    private void begin() {
+        // A handler may have copied a callee's trail.
+        response.headers().remove(Replies.HEADER);
+        String trail = Replies.prepare(request, this);
+        if (!trail.isEmpty()) {
+            response.headers().set(Replies.HEADER, trail);
+        }
+        status = response.getStatusCode();
+        String length = response.headers().get("content-length");
+        if (length != null
+                && length.matches("\\d{1,18}")
+                && Bodies.isOwed(method, status)
+                && Bodies.SENDFILE_HEADERS.stream().noneMatch(response.headers()::contains)) {
+            declared = Long.parseLong(length);
+        }
+    }
+
+    @Override
+    public boolean hasBegun() {
+        return status != 0;
+    }
+
+    @Override
+    public boolean isShort() {
+        return response.ended() && owed() > 0;
+    }
+
+    @Override
+    public long owed() {
+        return declared < 0 ? 0 : declared - response.bytesWritten();
+    }
+
+    @Override
+    public OptionalInt statusAtCut() {
+        return OptionalInt.of(status);
+    }
+
+    @Override
+    public String ending() {
+        String side = wasReset ? Ending.CLIENT : closer == null ? null : closer.ending();
+        if (side == null) {
+            return response.ended() ? null : Ending.UNKNOWN;
+        }
+        return declared >= 0 && owed() == 0 ? Ending.WHOLE : side;
+    }
+}
