@@ -32,6 +32,7 @@ A pool's worker remains: nothing in the process says whose job it is doing.
 ## Java
 
 **Quarkus** needs no step from its users: `beans.xml` makes it find a bean that adds a first route. Vert.x's own service provider was rejected on reading, since its interface differs between versions 4 and 5, and a misfit would stop any Vert.x program that has the jar.
+The first bean observed the `Router`, and a Quarkus with no HTTP server then failed to start. The bean now finds it by name, which was checked by hand with such a program.
 Of 18 cases, two short bodies fired nothing, five leaving clients had a wrong label, and a copied trail got out. Only Quarkus 3.33 has been run. Its clients' responses are still not read, so a call to an outside API leaves a gap.
 
 **Grizzly's** stock advice begins a span for any read that finds no context, and each read that the handler does not make has fresh attributes. So every later part of an upload was a request, after any early answer.

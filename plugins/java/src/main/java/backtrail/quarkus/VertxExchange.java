@@ -7,6 +7,7 @@ import backtrail.javaagent.Bodies;
 import io.opentelemetry.context.Context;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.StreamResetException;
+import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.OptionalInt;
 
@@ -32,7 +33,14 @@ final class VertxExchange implements Response {
         closer = Closer.of(at.request().connection());
     }
 
-    static void watch(RoutingContext at) {
+    static void watchAll(Object router) {
+        ((Router) router).route().order(Integer.MIN_VALUE).handler(at -> {
+            watch(at);
+            at.next();
+        });
+    }
+
+    private static void watch(RoutingContext at) {
         // A request that is rerouted comes here again, and has lost its handlers for the header's end.
         VertxExchange exchange = (VertxExchange) at.data().computeIfAbsent(KEY, key -> new VertxExchange(at));
         Replies.prepare(exchange.request, exchange);
