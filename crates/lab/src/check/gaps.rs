@@ -173,7 +173,9 @@ impl Case<'_> {
             ("unverified", Some(cause)) => {
                 let counts_old_pools = cause == "crashed" && self.lacks_entry(revision);
                 let is_in_doubt = |host| {
-                    self.befell(Some(host), cause) || counts_old_pools && self.circumstances.harm(host).pool_lost
+                    self.befell(Some(host), cause)
+                        || counts_old_pools && self.circumstances.harm(host).pool_lost
+                        || cause == "unreachable" && self.circumstances.stalls.may_hold_up(host, self.began_ms())
                 };
                 gap.hosts().all(|name| host_number(name).is_some_and(is_in_doubt))
             }

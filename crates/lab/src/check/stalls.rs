@@ -34,13 +34,22 @@ impl Stalls {
         time.filter(|&ms| has_tier(ms) && !hosts.iter().any(|&host| is_stalled(self.of(host), ms))).count() as u32
     }
 
-    /// Whether stalls can have kept the host silent for 2 s, while a request that began then was collected.
+    /// The host's stalls while a request that began then was collected.
+    fn recent(&self, host: u32, began_ms: u32) -> impl Iterator<Item = &Range<u32>> {
+        self.of(host).iter().filter(move |it| it.end + 2_000 >= began_ms && it.start <= began_ms + SEAL_MS)
+    }
+
+    /// Any stall can keep an answer from a seal, and `unreachable` is the only cause that a doubt has for that.
+    pub fn may_hold_up(&self, host: u32, began_ms: u32) -> bool {
+        self.recent(host, began_ms).next().is_some()
+    }
+
+    /// Whether those stalls can have kept it silent for 2 s.
     pub fn may_silence(&self, host: u32, began_ms: u32) -> bool {
         let stalls = self.of(host);
         let stalled_from =
             |from: u32| stalls.iter().map(move |it| (it.start.max(from)..it.end.min(from + 2_000)).len());
-        let mut recent = stalls.iter().filter(|it| it.end + 2_000 >= began_ms && it.start <= began_ms + SEAL_MS);
-        recent.any(|stall| stalled_from(stall.start).sum::<usize>() >= SILENCING_MS as usize)
+        self.recent(host, began_ms).any(|stall| stalled_from(stall.start).sum::<usize>() >= SILENCING_MS as usize)
     }
 }
 
@@ -60,8 +69,9 @@ mod tests {
     }
 
     #[test]
-    fn only_long_and_recent_stalls_make_a_host_unreachable() {
-        let cases = [(1, 0), (1, 20_000), (2, 29_000), (0, 0)];
+    fn any_recent_stall_explains_a_doubt_and_only_long_ones_a_silence() {
+        let cases = [(1, 0), (2, 0), (2, 29_000), (1, 9_000)];
         assert_eq!(cases.map(|(host, began_ms)| stalls().may_silence(host, began_ms)), [true, false, false, false]);
+        assert_eq!(cases.map(|(host, began_ms)| stalls().may_hold_up(host, began_ms)), [true, true, true, false]);
     }
 }
