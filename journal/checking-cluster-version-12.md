@@ -32,7 +32,7 @@ A search of 6,200 runs no longer showed the late pin beside a slow coordinator. 
 
 The testers accepted the changes to `undecided`, `late` and `unrecorded`, with these reservations:
 
-- The lab lets any fault excuse records that stay `late` for ever. A stricter check (13500425) was written, but not compiled or merged.
+- The lab lets any fault excuse records that stay `late` for ever. It now excuses only a missing answer of a host that was itself struck, and rejects `late` for a host that had been dead for 2 s at the trigger.
 - The test of wrong store clocks injects the hosts' clock, so the coordinator's measurement has no test.
 - A rate's point can stay `complete` though three marked outsiders of 6,003 have moved to `unattributed`.
 - No test has a client leave a Rust server whose listener is not `Watched`.

@@ -1,7 +1,7 @@
 //! Many hosts' agents on one thread, so that the lab can give a coordinator thousands of links from one machine.
 //!
 //! A *light* host has a real agent's decisions, rings and links. It takes no OTLP, its pool has no file, and it never
-//! rests its thread. It drains its rings at its turns alone.
+//! rests its thread.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use super::host::Host;
 use super::trail_key::TrailKeyFile;
 use super::{Shared, http, lock, now, open_in};
 use crate::{Config, Memory};
@@ -60,7 +61,13 @@ async fn take_turns(shared: Shared) {
                 due_ms = 0;
             }
         }
-        alarm.as_mut().reset(Instant::now() + Duration::from_millis(due_ms.saturating_sub(now().ms)));
+        // A record is dated by its drain, so a drain cannot wait for a turn that is far off.
+        let (Host { agent, drain, .. }, now_ms) = (&mut *host, now().ms);
+        if now_ms >= drain.due_ms() {
+            drain.run(agent, &now);
+        }
+        let wake_ms = if due_ms <= drain.due_ms() + drain.slack_ms() { due_ms } else { drain.due_ms() };
+        alarm.as_mut().reset(Instant::now() + Duration::from_millis(wake_ms.saturating_sub(now_ms)));
         if alarm.as_mut().poll(context).is_ready() {
             context.waker().wake_by_ref();
         }

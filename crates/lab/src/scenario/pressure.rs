@@ -92,8 +92,8 @@ const THRICE: Case = Case { load: 3.0, ..TWICE };
 const ERRORS: Case = Case { load: 2.0, errors: 2.0, backlog_s: 0.0 };
 const BURST: Case = Case { load: 3.0, errors: 3.0, backlog_s: 10.0 };
 const OUTAGE_S: f64 = 300.0;
-/// Its slow requests alone are several times the room for pins.
-const OUTAGE: Case = Case { load: CALM, errors: 10.0 / OUTAGE_S, backlog_s: 30.0 };
+/// Its slow requests overfill the room for pins, and the backlog is all that fits there.
+const OUTAGE: Case = Case { load: CALM, errors: 10.0 / OUTAGE_S, backlog_s: 45.0 };
 
 /// The pool that has as much room for pins, against the capacity, as a full-size host's. Errors that must all wait get
 /// twice that, so that the pins have room for them.
