@@ -36,7 +36,7 @@ impl Totals {
             let counts = &self.ledger[class as usize];
             let lost = self.lost_traces[class as usize].min(counts.stored);
             json!({"fired": counts.fired, "merged": counts.merged, "stored": counts.stored - lost,
-                   "refused": counts.refused_total() + lost, "pending": counts.pending()})
+                   "refused": counts.refused_total() + lost, "pending": counts.pending(), "dismissed": counts.dismissed})
         };
         Class::ALL.into_iter().map(|class| (class.name(), show(class))).collect()
     }
@@ -102,6 +102,7 @@ fn sum(ledgers: impl IntoIterator<Item = Ledger>) -> Ledger {
             total.fired += counts.fired;
             total.merged += counts.merged;
             total.stored += counts.stored;
+            total.dismissed += counts.dismissed;
             total.refused.iter_mut().zip(counts.refused).for_each(|(total, count)| *total += count);
         }
     }

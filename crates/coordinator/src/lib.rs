@@ -11,11 +11,13 @@
 //! | `intake` | Splits what a link has read into facts and span bytes |
 //! | `routes` | Where calls have led, by which doubts are ranked |
 //! | `trace` | One trace, from its offer to its seal |
+//! | `ancestry` | Whether the request above a stock SDK's span was healthy |
 //! | `part` | A share of the traces, which one thread works on at a time |
 //! | `coordinator` | [`Coordinator`]: all of the above as one state machine, with no I/O and no clock |
 //! | `shell` | [`run`]: sockets, threads and the store's client |
 
 mod admission;
+mod ancestry;
 mod coordinator;
 mod fleet;
 mod ids;

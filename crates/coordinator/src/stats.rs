@@ -55,6 +55,9 @@ pub struct Stats {
     pub notes: u64,
     pub narrowed: u64,
     pub notes_bytes: u64,
+    /// Stock spans whose ancestors were to be looked at, and the times that every host was asked for those.
+    pub suspects: u64,
+    pub wide_looks: u64,
     /// Times that a trace was judged.
     pub verdicts: u64,
     /// Times that a trace was taken out of the settling queue before its seal left, by the reason.

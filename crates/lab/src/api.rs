@@ -300,6 +300,10 @@ impl Api {
         Ok(())
     }
 
+    pub async fn json(&self, url: &str) -> Result<serde_json::Value> {
+        Ok(self.get(url.to_owned(), PATIENT).await?.error_for_status()?.json().await?)
+    }
+
     pub async fn ledger(&self, store: &str) -> Result<(Ledger, Vec<Refused>)> {
         let response = self.get(format!("{store}/api/v1/ledger"), QUICK).await?.error_for_status()?;
         let json: serde_json::Value = response.json().await?;

@@ -117,6 +117,12 @@ impl Content {
         write_field(out, 6, Varint(if spec.span == 0 { 2 } else { 1 }));
         write_field(out, 7, Fixed64(start));
         write_field(out, 8, Fixed64(start + u64::from(random.below(1 << 22))));
+        self.encode_attributes(spec, out);
+    }
+
+    /// Appends the span's attributes, as OTLP.
+    pub fn encode_attributes(&mut self, spec: SpanSpec, out: &mut Vec<u8>) {
+        use proto::Value::{Bytes, Varint};
         let (mut any, mut pair) = (Vec::new(), Vec::new());
         for (key, value) in self.attributes(spec).into_iter().take(Self::attribute_count(spec.bytes)) {
             any.clear();

@@ -15,6 +15,7 @@ mod report;
 pub mod run;
 pub mod scenario;
 pub mod slow_disk;
+pub mod stock;
 mod truth;
 mod usage;
 mod verdict;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use backtrail_lab::{machines, replay, run, slow_disk};
+use backtrail_lab::{machines, replay, run, slow_disk, stock};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -20,6 +20,10 @@ enum Command {
     Replay(replay::Args),
     /// Start a cluster, load it, inject a scenario's faults and check every promise
     Run(Box<run::Args>),
+    /// As `run storm-stock`: a storm in a fleet of stock SDKs, where a quarter of the requests survive an inner error
+    StormStock(stock::Args),
+    /// As `run storm-mixed`: the same, where every second service has Backtrail's SDK
+    StormMixed(stock::Args),
     /// Do one machine's share of a run across many; give each the same flags but --index
     Machine(Box<machines::Args>),
     /// Write the certificates and the token for a run across machines
@@ -40,6 +44,8 @@ async fn execute(command: Command) -> Result<bool> {
         match command {
             Command::Replay(args) => replay::run(args).await.map(|()| true),
             Command::Run(args) => run::run(*args).await,
+            Command::StormStock(args) => stock::run(args, false).await,
+            Command::StormMixed(args) => stock::run(args, true).await,
             Command::Machine(args) => machines::run(*args).await,
             Command::Credentials { dir } => machines::credentials::write(&dir).map(|()| true),
             Command::Play { part } => run::play(&part).await.map(|()| true),
@@ -58,7 +64,12 @@ async fn execute(command: Command) -> Result<bool> {
 
 #[tokio::main]
 async fn main() -> ExitCode {
-    match execute(Command::parse()).await {
+    let mut words = Vec::from_iter(std::env::args_os());
+    // These scenarios have flags of their own.
+    if matches!(&words[..], [_, run, name, ..] if run == "run" && stock::SCENARIOS.iter().any(|own| name == own)) {
+        words.remove(1);
+    }
+    match execute(Command::parse_from(words)).await {
         Ok(passed) => ExitCode::from(u8::from(!passed)),
         Err(error) => {
             eprintln!("error: {error:#}");

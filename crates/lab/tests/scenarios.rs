@@ -121,6 +121,19 @@ fn every_scenario_keeps_the_promises() {
 }
 
 #[test]
+fn a_fleet_of_stock_sdks_stores_its_failures_and_not_the_errors_that_requests_survive() {
+    let play = |name: &str| {
+        let dir = tempfile::tempdir().unwrap();
+        let size = "--hosts 12 --rps 40 --seconds 14 --coordinators 2 --stores 1 --pool-size 16MiB";
+        let output =
+            lab(&format!("run {name} {size} --untimed --seed 1")).arg("--dir").arg(dir.path()).output().unwrap();
+        let said = [output.stdout, output.stderr].concat();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&said));
+    };
+    std::thread::scope(|scope| backtrail_lab::stock::SCENARIOS.map(|name| _ = scope.spawn(move || play(name))));
+}
+
+#[test]
 fn an_interrupted_run_leaves_no_process_and_no_file() {
     let dir = tempfile::tempdir().unwrap();
     let mut command = lab("run host-killed --hosts 4 --rps 10 --seconds 600");

@@ -26,6 +26,7 @@ pub const STATUS_OK: u64 = 1;
 pub const STATUS_ERROR: u64 = 2;
 pub const KIND_SERVER: u64 = 2;
 pub const KIND_CLIENT: u64 = 3;
+pub const KIND_PRODUCER: u64 = 4;
 pub const KIND_CONSUMER: u64 = 5;
 /// The bits of `Span.flags` that say "it is known whether the parent is remote" and "it is".
 pub const REMOTE_PARENT: u32 = 0x300;

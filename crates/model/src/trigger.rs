@@ -311,6 +311,9 @@ pub struct Counts {
     /// Indexed by `RefusalReason as usize`.
     #[serde(with = "crate::by_reason")]
     pub refused: [u64; RefusalReason::ALL.len()],
+    /// Triggers of stock SDKs' spans whose requests were shown to be healthy. They are not in `fired`.
+    #[serde(default, with = "crate::version::Since::<12>")]
+    pub dismissed: u64,
 }
 
 impl Counts {

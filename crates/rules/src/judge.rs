@@ -106,6 +106,11 @@ impl Judge {
         matching.next().filter(|first| matching.all(|other| other == *first))
     }
 
+    /// Whether the rules file has a rule of this name.
+    pub fn has_rule(&self, name: &str) -> bool {
+        self.rules.iter().any(|rule| rule.name == name)
+    }
+
     pub fn has_push_tables(&self) -> bool {
         !self.rules.push.is_empty()
     }

@@ -1,5 +1,6 @@
 //! The messages between Backtrail's nodes, and their framing. Nothing here does I/O.
 
+pub mod ancestry;
 pub mod facts;
 pub mod fingerprints;
 pub mod frame;

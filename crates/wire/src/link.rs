@@ -134,6 +134,8 @@ pub enum ToCoordinator {
     /// What it keeps by [`ToAgent::KeepStay`]: all after a link's first `Hello`, and then each that is news.
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     Stays(Vec<crate::stays::KeptStay>),
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Ancestry(crate::ancestry::FromHost),
 }
 
 /// What a restored pool had counted under its old epoch when it took a new one.
@@ -516,6 +518,8 @@ pub enum ToAgent {
     /// An operator says that this one of [`Hello::stock_services`] has moved to a plug-in, or has gone.
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     ClearService(Text),
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Ancestry(Box<crate::ancestry::ToHost>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,18 +4,16 @@ use backtrail_model::record::{
     Body, HEADER_LEN, Header, LOOSE_VISIT, MAX_LEN, REFUSED_VISIT, Record, flag, kind, records,
 };
 use backtrail_model::trail::TrailKey;
-use backtrail_model::{Cause, Class, Rank, RefusalReason, RefusedTriggers, Source, TraceId};
+use backtrail_model::{Cause, Rank, RefusalReason, RefusedTriggers, Source, TraceId};
 use backtrail_otlp::{LeftOut, Rejected};
 use backtrail_ring::Fired;
 use backtrail_span::inline;
 
 use super::recent_calls::Call;
+use super::suspects::Flagged;
 use super::templates::{FeedTemplates, templated};
 use super::{Agent, Batch, Feed, Now, related};
 use crate::pool::log::{Numbers, Surroundings};
-
-/// A trace that met a rule, and the message that its label was made from.
-type Flagged = (TraceId, (Class, Cause), Vec<u8>);
 
 /// Neighbouring records of one trace, which share their look-ups.
 #[derive(Clone, Copy, Default)]
@@ -292,10 +290,10 @@ impl Agent {
                     }
                     if self.judge.wants(flags) {
                         let held = self.sources.get(source).expect("the source was just translated");
-                        let fired = self.judge.span(&Header { source, flags, ..header }, span, &held.source, now_ms);
-                        flagged.extend(
-                            fired.map(|fired| (header.trace, fired, self.judge.redactor().message_for_label(span))),
-                        );
+                        let header = Header { source, flags, ..header };
+                        if let Some(fired) = self.judge.span(&header, span, &held.source, now_ms) {
+                            flagged.extend(self.flag(fired, &header, span, &held.source.clone(), now_ms));
+                        }
                     }
                     if template.is_none() && bytes.len() <= MAX_LEN {
                         bytes = templated(&mut self.templates, header, span, &mut buffer).unwrap_or(bytes);
@@ -333,9 +331,7 @@ impl Agent {
 
     fn fire_flagged(&mut self, flagged: Vec<Flagged>) {
         self.refuse_given_up();
-        for (trace, (class, cause), message) in flagged {
-            self.fire(trace, class, self.now.unix_us, cause, &message);
-        }
+        flagged.into_iter().for_each(|flagged| self.raise(flagged));
     }
 
     #[inline]

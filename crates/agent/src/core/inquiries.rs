@@ -12,6 +12,7 @@ impl Agent {
             &HostQuestion::Rates { store_unix_ms, after } => {
                 self.rates.set_clock(store_unix_ms, self.now.ms);
                 self.close_interval_if_due();
+                self.place_callees(true);
                 self.own_up_to_unreported_time();
                 let reports = self.rates.reports_after(after);
                 if !reports.is_empty() {

@@ -88,6 +88,8 @@ pub struct Link {
     /// For the next answer to a roll call.
     pub alerts: std::collections::BTreeSet<backtrail_model::Fingerprint>,
     pub named: super::handover::Named,
+    /// As in [`backtrail_wire::ancestry`].
+    pub takes_suspects: bool,
     pub follower: super::notes::Follower,
     pub out: Vec<ToCoordinator>,
 }
@@ -95,6 +97,11 @@ pub struct Link {
 impl Link {
     pub fn is_live(&self) -> bool {
         self.up && self.silent_ms.is_none()
+    }
+
+    /// Whether the connection that came up at that time is still open.
+    pub fn is_as_of(&self, up_since_ms: u64) -> bool {
+        self.up && self.up_since_ms == up_since_ms
     }
 
     /// Since when it has been silent or has had no weight.

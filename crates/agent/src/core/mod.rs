@@ -45,6 +45,7 @@ mod sources;
 mod steps;
 mod stopping;
 mod stream;
+mod suspects;
 pub mod templates;
 #[cfg(test)]
 mod tests;
@@ -205,6 +206,7 @@ pub struct Agent {
     judge: Judge,
     rates: rates::Rates,
     relays: relays::Relays,
+    suspects: suspects::Suspects,
     searches: pool_search::PoolSearches,
     /// Requests since then may have been waiting for a threshold in a judge that has forgotten them.
     lost_waiting_ms: Option<u64>,
@@ -281,6 +283,7 @@ impl Agent {
             judge: Judge::new(key),
             rates: rates::Rates::new(settings.fresh_epoch.0 ^ now.ms.rotate_left(32), now),
             relays: Default::default(),
+            suspects: Default::default(),
             searches: Default::default(),
             lost_waiting_ms: None,
             earlier_copies: Default::default(),
@@ -358,6 +361,7 @@ impl Agent {
                 self.ask(link, trace, ticket, trigger, allowance);
                 self.take_back_links(trace, &links);
                 self.revive_for_first_revision(trace);
+                self.fire_held(trace);
             }
             ToAgent::Queued(traces) => traces.into_iter().for_each(|trace| self.note_queued(link, trace)),
             ToAgent::RollCall(call) => self.take_roll_call(link, call),
@@ -371,7 +375,7 @@ impl Agent {
             ToAgent::ClearService(service) => self.clear_service(&service),
             ToAgent::Thresholds(thresholds) => {
                 for (trace, cause) in self.judge.set_thresholds(thresholds, now.ms) {
-                    self.fire(trace, Class::Slow, now.unix_us, cause, b"");
+                    self.raise_slow(trace, cause);
                 }
             }
             ToAgent::Counted { refusals } => self.forget_refusals(refusals),
@@ -400,7 +404,8 @@ impl Agent {
             | ToAgent::HeardOf { .. }
             | ToAgent::Reported { .. } => {}
             ToAgent::LostEntries(lost) => self.note_lost_entries(link, lost),
-            ToAgent::ClusterVersion(version) => self.changes.any |= self.pool.journal.raise_version(version),
+            ToAgent::ClusterVersion(version) => self.note_cluster_version(link, version),
+            ToAgent::Ancestry(message) => self.take_ancestry(link, *message),
             ToAgent::Question(question) => self.take_question(link, &question),
             ToAgent::Follow(wanted) => self.follow(link, *wanted),
             ToAgent::Tier(tier) => self.receive_tier(link, tier),
@@ -418,6 +423,7 @@ impl Agent {
         self.recall_waiting();
         self.settle_relays();
         self.check_silence();
+        self.review_suspects();
         self.announce();
         self.review_losses();
         (0..self.links.len()).for_each(|link| self.refuse_stale_triggers(link));
@@ -440,6 +446,7 @@ impl Agent {
         timers
             .into_iter()
             .chain([self.losses.due_ms, self.searches.due_ms(), self.notes_deadline_ms(), self.relays_deadline_ms()])
+            .chain([self.suspects.deadline_ms()])
             .flatten()
             .fold(self.sweep_ms, u64::min)
     }

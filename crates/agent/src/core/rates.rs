@@ -3,6 +3,7 @@
 //! A request counts in the interval in which its own span reaches the agent, or in which its process dies. The counts are only in
 //! memory, so a report says whether it is whole. See journal/true-rates.md.
 
+mod callees;
 mod copies;
 mod polls;
 
@@ -24,6 +25,7 @@ use polls::Polls;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::recent_requests::RecentRequests;
+use super::suspects::{has_unknown_caller, operation_key};
 use super::{Agent, Map, Now};
 
 const MOST_ROWS: usize = 2048;
@@ -64,6 +66,7 @@ pub struct Rates {
     polls: Polls,
     /// By the place of a row of entries, that of the row for its doubtful ones.
     doubtful_places: Map<usize, usize>,
+    callees: callees::Callees,
     decoded: Vec<u8>,
 }
 
@@ -125,7 +128,12 @@ impl Rates {
 
     pub fn reports_after(&self, after: Option<ReportId>) -> Vec<Arc<RateReport>> {
         let last = after.filter(|after| after.run == self.open.id.run).map(|after| after.sequence);
-        self.closed.iter().filter(|report| Some(report.id.sequence) > last).take(REPORTS_AT_ONCE).cloned().collect()
+        self.closed
+            .iter()
+            .filter(|report| Some(report.id.sequence) > last && self.callees.are_placed(report))
+            .take(REPORTS_AT_ONCE)
+            .cloned()
+            .collect()
     }
 
     /// Some request may have ended uncounted.
@@ -213,6 +221,7 @@ impl Agent {
     #[inline(never)]
     pub(super) fn count_request(&mut self, header: &Header, body: Body<'_>, source: u32, templates: &[Template]) -> u8 {
         self.close_interval_if_due();
+        let (holds_triggers, mut probed) = (self.holds_triggers(), None);
         let (Some(held), rates) = (self.sources.get(source), &mut self.rates) else { return 0 };
         let is_inner = header.flags & flag::ENTRY == 0;
         let expects_deliveries = self.now.ms < rates.deliveries_until_ms;
@@ -263,14 +272,18 @@ impl Agent {
                 let is_delivery = is_delivery || is_inner && is_cancelled();
                 rates.shortcuts.insert(by_template(template), Shortcut { row, enters_fleet, outline, is_delivery });
             }
+            let callee = row.filter(|_| holds_triggers && enters_fleet && has_unknown_caller(header, &head));
+            let row = callee.map(|row| rates.callee_row(row)).or(row);
             rates.count(row, header, &head, role, is_nested(header, &head, span), has_failed);
+            probed = callee.map(|row| operation_key(&rates.open.rows[row].service, rates.open.rows[row].operation));
         }
         let flags = match is_delivery {
             true if is_cancelled() => flag::ENTRY | flag::CANCELLED,
             true => flag::ENTRY,
             false => 0,
         };
-        rates.decoded = decoded;
+        probed.into_iter().for_each(|operation| self.probe(header.trace, &head, operation));
+        self.rates.decoded = decoded;
         flags
     }
 
@@ -319,6 +332,7 @@ impl Agent {
             self.close_interval_if_due();
             self.rates.doubt();
             self.close_interval();
+            self.place_callees(false);
             self.own_up_to_unreported_time();
             let last = Vec::from_iter(self.rates.closed.iter().rev().take(REPORTS_AT_ONCE).rev().cloned());
             (0..self.links.len()).for_each(|link| self.answer(link, HostAnswer::Rates(last.clone())));
@@ -343,7 +357,7 @@ impl Agent {
         report.is_whole &= is_on_time && self.totals.dropped_records == rates.dropped_records;
         rates.polls.strike_from(&mut report.rows);
         report.rows.retain(|row| row.requests.count + row.requests.failed > 0);
-        for row in report.rows.iter_mut().filter(|row| row.is_entry) {
+        for row in report.rows.iter_mut().filter(|row| row.is_entry || callees::is_unplaced(row)) {
             row.requests.slow_ns = self.judge.timings.slow_ns(&row.service, row.operation);
         }
         if rates.closed.len() == KEPT_REPORTS {
@@ -352,6 +366,7 @@ impl Agent {
         rates.closed.push_back(report.into());
         rates.places.clear();
         rates.doubtful_places.clear();
+        rates.callees.end_interval(now_ms);
         rates.shortcuts.clear();
         rates.dropped_records = self.totals.dropped_records;
         rates.date_open_interval(now_ms);

@@ -212,7 +212,7 @@ impl Agent {
         if let Some((class, mut cause)) = self.judge.span(&header, span, source, self.now.ms) {
             cause.is_undecided |=
                 standing != Standing::Request && class == Class::Error && RuleTag::of(&cause).is_built_in();
-            self.fire(header.trace, class, self.now.unix_us, cause, &self.judge.redactor().message_for_label(span));
+            self.flag((class, cause), &header, span, source, relay.came_ms).for_each(|flagged| self.raise(flagged));
         }
     }
 }

@@ -154,7 +154,7 @@ impl Agent {
     pub fn may_say_goodbye(&self) -> bool {
         let has_late_work = !self.pins.put_off.is_empty()
             || self.pins.all.iter().any(|(&hash, pin)| self.is_owed_to_a_revision(hash, pin));
-        !has_late_work && self.pins.all.values().all(|pin| pin.pending.is_empty())
+        !has_late_work && self.suspects.since_ms().is_none() && self.pins.all.values().all(|pin| pin.pending.is_empty())
     }
 
     /// Sends a last status and deregisters the host. Call it only if [`Self::may_say_goodbye`].

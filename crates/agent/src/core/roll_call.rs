@@ -136,7 +136,7 @@ impl Agent {
     }
 
     /// The traces in the pool with this fingerprint, and their hashes. The host cannot tell which of several is meant.
-    fn find(&mut self, called: Fingerprint) -> Vec<(TraceId, u64)> {
+    pub(super) fn find(&mut self, called: Fingerprint) -> Vec<(TraceId, u64)> {
         let mut newest_extents: Vec<(_, u64)> = Vec::new();
         for (number, extent) in self.pool.log.matches(called) {
             if newest_extents.iter().all(|&(_, hash)| hash != extent.hash) {

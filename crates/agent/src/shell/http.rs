@@ -44,6 +44,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
     let fired = by_class("triggers_fired_total", "Triggers that fired on this host, over the life of its pool.");
     let stored = by_class("triggers_stored_total", "Triggers that stored their trace.");
     let merged = by_class("triggers_merged_total", "Triggers whose trace another trigger stored.");
+    let dismissed = by_class("triggers_dismissed_total", "Stock spans' triggers whose requests were healthy.");
     let refused = metrics.counter_vec("triggers_refused_total", "Triggers that were refused.", &["class", "reason"]);
     let pending = metrics.gauge_vec("triggers_pending", "Triggers with no outcome yet.", &["class"]);
     let history = metrics.float_gauge("history_seconds", "How far back the pool holds every record.");
@@ -63,6 +64,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
         ("dropped_records_total", "Records lost to a full or damaged ring, or too large for the pool."),
         ("baselines_fired_total", "Triggers of this host's rules for a baseline. The ledger does not count them."),
         ("baselines_refused_total", "Those of them that were refused."),
+        ("slow_spared_total", "Slow stock spans that fired nothing, since their operation has always been inner."),
         ("pins_given_up_total", "Pins that the agent had no room to make or keep."),
         (
             "untracked_visits_total",
@@ -92,6 +94,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
             for (counter, total) in [(&fired, counts.fired), (&stored, counts.stored), (&merged, counts.merged)] {
                 Metrics::advance(&counter.with_label_values(&[class]), total);
             }
+            Metrics::advance(&dismissed.with_label_values(&[class]), counts.dismissed);
             for (reason, total) in RefusalReason::ALL.into_iter().zip(counts.refused) {
                 Metrics::advance(&refused.with_label_values(&[class, reason.name()]), total);
             }
@@ -114,6 +117,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
             status.dropped_records,
             agent.baselines().0,
             agent.baselines().1,
+            agent.spared_triggers(),
             agent.pins_given_up(),
             agent.untracked_visits(),
             agent.unjudged_requests(),

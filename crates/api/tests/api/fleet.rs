@@ -28,7 +28,10 @@ async fn the_ledger_adds_up_every_origin_and_epoch() {
         Fleet { hosts: vec![host], forgotten: errors(4, 0, RefusalReason::Overload, 4), ..Fleet::default() };
 
     let ledger = node.ok("/api/v1/ledger").await;
-    assert_eq!(ledger["error"], json!({"fired": 19, "merged": 0, "stored": 9, "refused": 7, "pending": 3}));
+    assert_eq!(
+        ledger["error"],
+        json!({"fired": 19, "merged": 0, "stored": 9, "refused": 7, "pending": 3, "dismissed": 0})
+    );
     let refusal = |reason: &str, host: Option<&str>, count: u64| json!({"class": "error", "reason": reason, "host": host, "count": count});
     let refusals = [
         refusal("overload", Some("host-0"), 1),

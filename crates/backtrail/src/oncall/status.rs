@@ -248,10 +248,14 @@ struct Stretch {
 fn triggers(ledger: &Value, most: usize) -> anyhow::Result<String> {
     let row = |class: &Class| {
         let figure = |outcome: &str| ledger[class.name()][outcome].to_string();
-        [class.name().into(), figure("fired"), figure("merged"), figure("stored"), figure("refused"), figure("pending")]
+        let [fired, merged, stored, refused, pending] = ["fired", "merged", "stored", "refused", "pending"].map(figure);
+        let dismissed = ledger[class.name()]["dismissed"].as_u64().unwrap_or(0).to_string();
+        [class.name().into(), fired, merged, stored, refused, pending, dismissed]
     };
-    let mut lines =
-        table(["TRIGGERS", "FIRED", "MERGED", "STORED", "REFUSED", "PENDING"], Class::ALL.iter().rev().map(row));
+    let mut lines = table(
+        ["TRIGGERS", "FIRED", "MERGED", "STORED", "REFUSED", "PENDING", "DISMISSED"],
+        Class::ALL.iter().rev().map(row),
+    );
     let mut refusals = Vec::<Refusal>::deserialize(&ledger["refusals"])?;
     refusals.sort_by_key(|refusal| std::cmp::Reverse(refusal.count));
     if !refusals.is_empty() {

@@ -38,7 +38,7 @@ fn traces_that_are_stored_after_their_origin_reboots_count_as_stored() {
     drop(running);
 
     (1..11).for_each(|trace| _ = eventually(|| get(&up.api(&format!("traces/{trace:032x}")), 200)));
-    let expected = json!({"fired": 10, "merged": 0, "stored": 10, "refused": 0, "pending": 0});
+    let expected = json!({"fired": 10, "merged": 0, "stored": 10, "refused": 0, "pending": 0, "dismissed": 0});
     up.ledger_when(|ledger| ledger["error"] == expected);
     let status = up.ask(&["status"]).unwrap();
     assert!(status.contains(&text(&unknown["to"])[11..19]) && status.contains("UNKNOWN"), "{status}");
@@ -63,7 +63,7 @@ fn a_restored_trigger_that_was_never_reported_is_counted() {
         std::fs::remove_file(std::path::Path::new(text(&host["data_dir"])).join(file)).unwrap();
     }
     let _restarted = [coordinator, host].map(Process::restart);
-    let expected = json!({"fired": 4, "merged": 1, "stored": 3, "refused": 0, "pending": 0});
+    let expected = json!({"fired": 4, "merged": 1, "stored": 3, "refused": 0, "pending": 0, "dismissed": 0});
     up.ledger_when(|ledger| ledger["error"] == expected);
 }
 
@@ -120,6 +120,6 @@ fn a_host_comes_back_with_its_failures_once_a_second_agent_under_its_name_has_go
     eventually(|| get(&format!("{}/ready", text(&first["http"])), 200));
     let trace = json(&eventually(|| get(&up.api(&format!("traces/{:032x}", 1)), 200)));
     assert_eq!(trace["span_count"], 1);
-    let expected = json!({"fired": 1, "merged": 0, "stored": 1, "refused": 0, "pending": 0});
+    let expected = json!({"fired": 1, "merged": 0, "stored": 1, "refused": 0, "pending": 0, "dismissed": 0});
     up.ledger_when(|ledger| ledger["error"] == expected);
 }

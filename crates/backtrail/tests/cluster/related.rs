@@ -31,7 +31,7 @@ fn assert_related(up: &Up, trace: u128, flagged: u128) -> Value {
 
 /// Waits until the ledger has settled with these counts of `slow` triggers, among which are the related ones.
 fn expect_slow(up: &Up, stored: u64, refused: u64) {
-    let counts = json!({"fired": stored + refused, "merged": 0, "stored": stored, "refused": refused, "pending": 0});
+    let counts = json!({"fired": stored + refused, "merged": 0, "stored": stored, "refused": refused, "pending": 0, "dismissed": 0});
     up.ledger_when(|ledger| ledger["slow"] == counts);
 }
 

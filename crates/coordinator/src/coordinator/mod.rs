@@ -71,6 +71,7 @@ pub struct Coordinator {
     merger: Merger,
     names: Names,
     memos: memos::Memos,
+    ancestry: crate::ancestry::Ancestry,
     newcomers: crate::fleet::Newcomers,
     latecomers: crate::fleet::Latecomers,
     answers: Option<inquiries::AnswerSink>,
@@ -93,6 +94,7 @@ impl Coordinator {
             merger: Merger::new(settings.merger, settings.sealer),
             names: Names::default(),
             memos: Default::default(),
+            ancestry: Default::default(),
             newcomers: Default::default(),
             latecomers: crate::fleet::Latecomers::new(settings.sealer),
             answers: None,
@@ -140,6 +142,8 @@ impl Coordinator {
             notes: self.common.rounds.notebook.notes,
             narrowed: self.common.rounds.notebook.narrowed,
             notes_bytes: self.common.rounds.notebook.bytes,
+            suspects: self.ancestry.suspects,
+            wide_looks: self.ancestry.wide_looks,
             rulings: self.common.rounds.rulings.sent(),
             ..self.stats
         }
@@ -224,6 +228,10 @@ impl Coordinator {
             }
             StoreReply::Chunk { attempt, .. } => part_of_ticket(attempt.ticket),
             StoreReply::Prior { ticket, .. } | StoreReply::PriorLost(ticket) => part_of_ticket(ticket),
+            StoreReply::IsPending { query, trace } if self.ancestry.is_pending(trace) => {
+                let unheard = self.common.unheard.clone();
+                return self.to_store.push(StoreRequest::Pending { query, pending: Some(Vec::new()), unheard });
+            }
             StoreReply::IsPending { trace, .. } => part_of_trace(trace, self.parts.len()),
         };
         self.parts[part].input.replies.push(reply);

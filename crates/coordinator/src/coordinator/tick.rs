@@ -40,6 +40,12 @@ impl Coordinator {
             self.announce_load();
             self.announce_shedding();
         }
+        for orphan in self.ancestry.tick(&mut self.common) {
+            self.parts[part_of_trace(orphan.trace, self.common.settings.parts)]
+                .input
+                .errands
+                .push(Errand::Adopt(orphan));
+        }
         let mut woken = Vec::new();
         self.common.rounds.tick(&mut self.common.fleet, now, &mut woken);
         for ticket in woken {

@@ -6,6 +6,7 @@ use backtrail_wire::store::{Manual, ManualOutcome};
 
 use super::backlog::Claim;
 use super::{Sender, Senders, Turn};
+use crate::ancestry::Orphan;
 use crate::fleet::Revisit;
 use crate::ids::HostIndex;
 use crate::intake::{Item, Share};
@@ -207,6 +208,14 @@ impl Turn<'_> {
     /// Lists a trigger that came during the seal. Its origin offers it again too, unless it dies first.
     pub(super) fn list_late_trigger(&mut self, trace: TraceId, late: (Trigger, Cause, u32)) {
         self.claim(trace, Claim::Unlisted(Box::new(late)), self.shared.now).ok();
+    }
+
+    /// No host has counted the trigger, so a refusal is reported from here.
+    pub(super) fn adopt(&mut self, Orphan { trace, trigger, fired_at }: Orphan) {
+        let claim = Claim::Unlisted(Box::new((trigger, Cause::forgotten(trigger), 1)));
+        if let Err(Outcome::Refused { class, reason }) = self.claim(trace, claim, fired_at) {
+            self.shared.defer(Effect::Refusal(Refusal { trace, class, reason, host: trigger.id.host }));
+        }
     }
 
     pub(super) fn handle_manual(&mut self, manual: Manual) {

@@ -69,6 +69,7 @@ impl Away {
             }
             Errand::Revisit(trace, _) => trace == own_trace,
             Errand::Manual(ref manual) => manual.trace == own_trace,
+            Errand::Adopt(ref orphan) => orphan.trace == own_trace,
             Errand::Drafts(..) | Errand::Chores { .. } => false,
         }));
         if errands.iter().any(|errand| matches!(errand, Errand::Chores { has_new_links: true })) {

@@ -74,6 +74,7 @@ pub(crate) enum Errand {
     Hit(Hit),
     Revisit(TraceId, Revisit),
     Manual(Manual),
+    Adopt(crate::ancestry::Orphan),
     /// The trace's roll call has settled.
     Wake(Ticket),
     /// The round that the trace meant to join had begun, so it is in a later one.
@@ -320,6 +321,7 @@ impl Turn<'_> {
                 Some(traces) => traces.into_iter().filter_map(|trace| self.table.draft(trace)).cloned().collect(),
                 None => self.table.drafts().cloned().collect(),
             })),
+            Errand::Adopt(orphan) => self.adopt(orphan),
             Errand::Manual(manual) => self.handle_manual(manual),
             Errand::Wake(ticket) => self.table.touch_live(ticket).into_iter().for_each(Collection::note_settled_round),
             Errand::Renumber { .. } => unreachable!("it is run before the turn's pieces"),

@@ -11,7 +11,7 @@ use crate::stats::{Reopening, Skip, Stats};
 
 type Reading = fn(&Stats) -> u64;
 
-const COUNTERS: [(&str, &str, Reading); 15] = [
+const COUNTERS: [(&str, &str, Reading); 17] = [
     ("offers_total", "Offers from agents, repeats included.", |stats| stats.offers),
     ("pieces_total", "Pieces received.", |stats| stats.pieces),
     ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
@@ -21,6 +21,8 @@ const COUNTERS: [(&str, &str, Reading); 15] = [
     ("narrowed_total", "Times that a roll call named a trace only to the hosts that had noted it.", |stats| {
         stats.narrowed
     }),
+    ("suspects_total", "Stock spans whose ancestors were to be looked at, probes included.", |stats| stats.suspects),
+    ("wide_looks_total", "Times that every host was asked for such a span's ancestors.", |stats| stats.wide_looks),
     ("verdicts_total", "Times that a trace was judged.", |stats| stats.verdicts),
     ("later_revisions_total", "Seals committed after a trace's first.", |stats| stats.later_revisions),
     ("first_export_gaps_total", "Seals committed with the gap for a first export.", |stats| stats.first_export_gaps),

@@ -4,12 +4,16 @@
 //! second consumer. Only a round after its first export can rule it out, so every trace waits for that. A seal that
 //! cannot wait says so, and a later revision settles it. See journal/bugs/new-stock-sdk-that-nothing-points-to.md.
 
+use std::ops::ControlFlow::{Break, Continue};
+
 use backtrail_model::GapReason;
 use backtrail_proof::{Obligation, Verdict};
 
 use super::collection::Collection;
-use super::{Common, Shared};
-use crate::fleet::Host;
+use super::decide::{Step, Timetable};
+use super::timer::Timer;
+use super::{Common, Next, Shared};
+use crate::fleet::{Host, Round};
 use crate::stats::Skip;
 use crate::time::{DEADLINE, DELIVERY, Instant, LAST_CALL, LONG_AGO, Latest, Micros, millis};
 
@@ -71,6 +75,29 @@ impl Collection {
         let export = self.first_export(common).filter(|_| self.export_wait != ExportWait::Skipped)?;
         let with_margin = export.due_at.max(self.dates.fired_at + LAST_CALL - MARGIN);
         Some(with_margin.min(export.overdue_at).min(self.dates.last_call()))
+    }
+
+    /// Each export outdates the roll call and the verdict before it. So a trace that has had one since it was named only takes
+    /// the others as they come, and gets one more roll call and verdict when all are due. Its draft goes stale meanwhile.
+    pub(super) fn await_exports(&mut self, times: Timetable, common: &Common) -> Step {
+        if self.base.is_some() || self.evidence.is_over_limit || self.evidence.facts.loose().next().is_none() {
+            return Continue(());
+        }
+        if self.phase.last_call().is_some() {
+            let awaits_round = common.now < times.deadline && self.roll(times.deadline, common).is_pending;
+            return if awaits_round { Break(Next::Wait(times.poll)) } else { Continue(()) };
+        }
+        self.put_off_last_call(common);
+        let (exported_at, last_call) = (self.dates.fired_at + common.fleet.export_delay(), self.dates.last_call());
+        let due_at = self.export_wait_ends(common).map_or(exported_at, |at| at.max(exported_at));
+        // A round just before the last call would be followed by that call's own.
+        let due = if due_at + MARGIN < last_call { Timer::Expiry.at(due_at) } else { Timer::LastCall.at(last_call) };
+        let named = self.rolls.named.and_then(|number| common.rounds.get(number));
+        let is_outdated = |round: &Round| self.dates.last_records.is_some_and(|(at, _)| at.instant() > round.asked_at);
+        match common.now < due.at && named.is_some_and(is_outdated) {
+            true => Break(Next::Wait(due.min(self.ping_alarm().after(common.now)))),
+            false => Continue(()),
+        }
     }
 
     /// The last call waits for an export that is due just after it, and the deadline stays.

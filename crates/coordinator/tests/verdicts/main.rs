@@ -1,6 +1,7 @@
 //! One request a test, with the verdict that it must get.
 
 mod ages;
+mod ancestry;
 mod causes;
 mod closing;
 mod deadline;

@@ -139,7 +139,7 @@ impl Account {
     fn correct_class(&self, class: Class, reported: Counts, mut learned: u64) -> Counts {
         let stored = self.stored[class as usize];
         let unreported = self.unreported.iter().filter(|(_, of)| *of == class).count() as u64;
-        let mut counts = Counts { fired: reported.fired + unreported, stored, merged: 0, refused: reported.refused };
+        let mut counts = Counts { fired: reported.fired + unreported, stored, merged: 0, ..reported };
         for (refused, overturned) in counts.refused.iter_mut().zip(self.overturned[class as usize].0) {
             learned += take(refused, overturned);
         }
@@ -179,8 +179,9 @@ pub(super) fn add(sum: Ledger, more: Ledger) -> Ledger {
 
 pub(super) fn combine(mut sum: Ledger, more: Ledger, each: fn(u64, u64) -> u64) -> Ledger {
     for (sum, more) in sum.iter_mut().zip(more) {
-        let sums = [&mut sum.fired, &mut sum.merged, &mut sum.stored].into_iter().chain(&mut sum.refused);
-        let more = [more.fired, more.merged, more.stored].into_iter().chain(more.refused);
+        let sums =
+            [&mut sum.fired, &mut sum.merged, &mut sum.stored, &mut sum.dismissed].into_iter().chain(&mut sum.refused);
+        let more = [more.fired, more.merged, more.stored, more.dismissed].into_iter().chain(more.refused);
         sums.zip(more).for_each(|(sum, more)| *sum = each(*sum, more));
     }
     sum

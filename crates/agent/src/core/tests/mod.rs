@@ -25,6 +25,7 @@ mod relays;
 mod room;
 mod scaling;
 mod streams;
+mod suspects;
 mod templates;
 mod tier;
 mod undecided;

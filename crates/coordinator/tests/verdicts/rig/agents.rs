@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use backtrail_coordinator::{Intake, LinkId};
 use backtrail_model::{Cause, Class, ClusterKey, HostId, HostInfo, Ticket, Trigger, TriggerId};
+use backtrail_wire::ancestry::{FromHost, Outline, Step, ToHost};
 use backtrail_wire::link::{
     Cursor, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
 };
@@ -30,6 +31,9 @@ pub struct Host {
     /// When the newest record that it has evicted and forgotten was written.
     pub forgot_ms: Option<u64>,
     pub kept_stays: Vec<backtrail_wire::stays::KeptStay>,
+    /// Its outline of the trace, and what it has been told of suspects.
+    pub steps: Vec<Step>,
+    pub ancestry: Vec<ToHost>,
     pub is_paused: bool,
     pub heard_of: Vec<u64>,
     pub reported: Vec<u64>,
@@ -206,6 +210,14 @@ impl Rig {
                 host.kept_stays.push(*stay);
             }
             ToAgent::ForgetStay(id) => host.kept_stays.retain(|kept| HostId::of(&kept.info.name) != id),
+            ToAgent::Ancestry(message) => {
+                host.ancestry.push(*message.clone());
+                if let ToHost::Look { number, .. } = *message {
+                    let fingerprint = ClusterKey::default().fingerprint(self.trace).0;
+                    let outlines = vec![Outline { fingerprint, steps: host.steps.clone(), is_cut: false }];
+                    self.send(index, ToCoordinator::Ancestry(FromHost::Outlines { look: number, outlines }));
+                }
+            }
             ToAgent::LostEntries(lost) => host.lost_entries.push(lost),
             ToAgent::Follow(wanted) => host.followed_since_ms = Some(wanted.since_ms),
             ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,

@@ -1,0 +1,142 @@
+//! The built-in triggers of stock SDKs' spans that have a parent.
+//!
+//! With no trails, such a span may be a request's entry or a call inside one. Its trigger is *held* while a coordinator
+//! [looks at its ancestors](backtrail_wire::ancestry). It is dismissed on proof that the request was healthy, and fires on
+//! anything else, as of the time when its span came. What the host has learnt of the operation decides only how it waits:
+//!
+//! | the operation | its triggers |
+//! | --- | --- |
+//! | has always been an entry | Fire at once. |
+//! | is new, or is called from both sides | Are held, and every host pins the trace. |
+//! | is usually inner | Are held with no pin. A flood of unproven ones gets a slow trace's priority. |
+//! | has always been inner | The same, and `slow` is *spared* for all but a few. |
+//!
+//! Held triggers are only in memory. After a restart they are [read from the pool again](super::waiting).
+
+mod exchange;
+mod operations;
+mod outlines;
+mod triggers;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use backtrail_model::outcome::{KIND_CLIENT, KIND_SERVER};
+use backtrail_model::proto::SpanHead;
+use backtrail_model::record::{Header, LOOSE_VISIT};
+use backtrail_model::{Cause, Class, OperationKey, TraceId};
+use backtrail_rules::decides_outcome;
+use backtrail_wire::ancestry::{Suspect, VERSION};
+pub use operations::key as operation_key;
+use operations::{Operation, Operations};
+
+use super::Agent;
+
+/// A spared trigger is taken up if its operation turns out to be an entry within this time.
+const SPARED_MS: u64 = 20_000;
+/// Past this, a further trigger fires at once. Spared ones have a quarter as much, and the oldest make room.
+const MOST_BYTES: usize = 32 << 20;
+
+/// What a span has fired.
+#[derive(Debug)]
+pub struct Flagged {
+    pub trace: TraceId,
+    pub class: Class,
+    pub cause: Cause,
+    /// What its label was made from.
+    pub message: Vec<u8>,
+    /// The span's parent if the trigger may be dismissed, and otherwise zero.
+    parent: u64,
+    came_ms: u64,
+}
+
+impl Flagged {
+    fn charge(&self) -> usize {
+        size_of::<(Open, Self)>() + self.message.len() + self.cause.service.len() + self.cause.operation.len()
+    }
+}
+
+#[derive(Debug)]
+struct Open {
+    trace: TraceId,
+    suspect: Suspect,
+    operation: u64,
+    came_ms: u64,
+    answered_ms: u64,
+    held: Option<Box<Flagged>>,
+    /// The link that has been sent it, and when that came up.
+    sent: Option<(usize, u64)>,
+}
+
+#[derive(Debug, Default)]
+pub struct Suspects {
+    operations: Operations,
+    /// By their numbers.
+    open: BTreeMap<u64, Open>,
+    /// The numbers of those with a trigger, by trace and by when their spans came.
+    by_trace: BTreeSet<(TraceId, u64)>,
+    by_age: BTreeSet<(u64, u64)>,
+    unsent: Vec<u64>,
+    bytes: usize,
+    /// Each with its operation, oldest first.
+    spared: VecDeque<(u64, Flagged)>,
+    spared_bytes: usize,
+    review_ms: u64,
+    pub spared_total: u64,
+}
+
+impl Suspects {
+    /// When the span of the oldest held trigger came.
+    pub fn since_ms(&self) -> Option<u64> {
+        self.by_age.first().map(|&(came_ms, _)| came_ms)
+    }
+
+    pub fn deadline_ms(&self) -> Option<u64> {
+        (!self.open.is_empty()).then_some(self.review_ms)
+    }
+
+    pub fn operation(&self, service: &str, operation: OperationKey) -> Operation {
+        self.operations.get(operations::key(service, operation))
+    }
+
+    fn remove(&mut self, number: u64) -> Option<Open> {
+        let open = self.open.remove(&number)?;
+        match &open.held {
+            Some(held) => {
+                self.by_trace.remove(&(held.trace, number));
+                self.by_age.remove(&(held.came_ms, number));
+                self.bytes -= held.charge();
+            }
+            None => self.operations.end_probe(open.operation),
+        }
+        Some(open)
+    }
+
+    fn forget_spared(&mut self, now_ms: u64) {
+        while let Some((_, old)) =
+            self.spared.pop_front_if(|(_, it)| self.spared_bytes > MOST_BYTES / 4 || it.came_ms + SPARED_MS < now_ms)
+        {
+            self.spared_bytes -= old.charge();
+        }
+    }
+}
+
+/// Whether the span is a stock SDK's that triggers judge, though it has a parent.
+#[inline]
+pub fn has_unknown_caller(header: &Header, head: &SpanHead<'_>) -> bool {
+    header.visit == LOOSE_VISIT && decides_outcome(header.flags) && head.parent != 0
+}
+
+fn is_call(head: &SpanHead<'_>) -> bool {
+    matches!(head.kind.into(), KIND_SERVER | KIND_CLIENT)
+}
+
+impl Agent {
+    /// Until the cluster version says so, some coordinator may know nothing of suspects.
+    pub(super) fn holds_triggers(&self) -> bool {
+        self.pool.journal.next_version() >= VERSION
+    }
+
+    pub fn spared_triggers(&self) -> u64 {
+        self.suspects.spared_total
+    }
+}

@@ -1,0 +1,142 @@
+//! Where the parents of each operation's spans have lately been, which coordinators' findings teach.
+
+use backtrail_model::OperationKey;
+use backtrail_wire::ancestry::Position;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::core::Map;
+
+/// An operation is probed as fast as the host may until it has this many findings. The last so many are kept.
+const KEPT: u32 = u32::BITS;
+/// Fewer findings make no operation a known entry.
+const FEWEST_FOR_AN_ENTRY: u32 = 16;
+/// An operation counts as called from inside for this long after the last such finding. Its callers may all be dying unseen.
+const MEMORY_MS: u64 = 300_000;
+const PROBE_INTERVAL_MS: u64 = 10_000;
+/// An operation that has always been inner has one slow request looked into in each such time.
+const SLOW_INTERVAL_MS: u64 = 2_000;
+/// The host sends this many probes at once, and then one in each [`HOST_INTERVAL_MS`].
+const HOST_BURST: u64 = 512;
+const HOST_INTERVAL_MS: u64 = 100;
+/// Past this, those with no recent span are forgotten. A further operation is never known, so nothing is spared for it.
+const MOST_OPERATIONS: usize = 4_096;
+
+pub fn key(service: &str, operation: OperationKey) -> u64 {
+    xxh3_64_with_seed(service.as_bytes(), operation.0)
+}
+
+/// What is known of one operation's spans that have a parent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Operation {
+    /// At most [`KEPT`].
+    findings: u32,
+    /// A bit for each finding, with the newest lowest.
+    inner: u32,
+    outside: u32,
+    inner_until_ms: u64,
+    inside_until_ms: u64,
+    probes_open: u32,
+    next_probe_ms: u64,
+    next_slow_ms: u64,
+}
+
+impl Operation {
+    pub fn is_always_inner(&self) -> bool {
+        self.inner == u32::MAX
+    }
+
+    /// One exception does not count, since exporters drop spans.
+    pub fn is_usually_inner(&self) -> bool {
+        self.findings >= FEWEST_FOR_AN_ENTRY && self.inner.count_ones() + 1 >= self.findings
+    }
+
+    /// No request has lately been seen above it, so its triggers need not wait.
+    pub fn is_entry(&self, now_ms: u64) -> bool {
+        self.findings >= FEWEST_FOR_AN_ENTRY && now_ms >= self.inner_until_ms
+    }
+
+    pub fn is_called_from_outside(&self, now_ms: u64) -> bool {
+        self.findings >= FEWEST_FOR_AN_ENTRY && now_ms >= self.inside_until_ms
+    }
+
+    /// Whether its requests enter the fleet here. `None` if some do, or if nothing is known.
+    pub fn enters_fleet(&self) -> Option<bool> {
+        match self.outside.count_ones() {
+            _ if self.findings == 0 => None,
+            outside if outside == self.findings => Some(true),
+            outside => (outside <= u32::from(self.findings >= FEWEST_FOR_AN_ENTRY)).then_some(false),
+        }
+    }
+
+    pub fn awaits_first_finding(&self) -> bool {
+        self.findings == 0 && self.probes_open > 0
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Operations {
+    all: Map<u64, Operation>,
+    /// When the host's allowance of probes is whole again.
+    whole_at_ms: u64,
+    next_sweep_ms: u64,
+}
+
+impl Operations {
+    pub fn get(&self, key: u64) -> Operation {
+        self.all.get(&key).copied().unwrap_or_default()
+    }
+
+    /// Whether to probe this span of the operation. Each probe must [end](Self::end_probe).
+    #[inline]
+    pub fn begin_probe(&mut self, key: u64, now_ms: u64) -> bool {
+        if self.all.len() >= MOST_OPERATIONS && !self.all.contains_key(&key) && !self.make_room(now_ms) {
+            return false;
+        }
+        let known = self.all.entry(key).or_default();
+        let is_due = now_ms >= known.next_probe_ms || known.findings + known.probes_open < KEPT;
+        // Half of the allowance is kept for the operations' first probes.
+        let burst = if known.findings + known.probes_open == 0 { HOST_BURST } else { HOST_BURST / 2 };
+        if !is_due || self.whole_at_ms > now_ms + burst * HOST_INTERVAL_MS {
+            return false;
+        }
+        self.whole_at_ms = self.whole_at_ms.max(now_ms) + HOST_INTERVAL_MS;
+        (known.probes_open, known.next_probe_ms) = (known.probes_open + 1, now_ms + PROBE_INTERVAL_MS);
+        true
+    }
+
+    #[cold]
+    fn make_room(&mut self, now_ms: u64) -> bool {
+        if now_ms >= self.next_sweep_ms {
+            self.next_sweep_ms = now_ms + PROBE_INTERVAL_MS;
+            self.all.retain(|_, known| known.probes_open > 0 || now_ms < known.next_probe_ms + MEMORY_MS);
+        }
+        self.all.len() < MOST_OPERATIONS
+    }
+
+    pub fn end_probe(&mut self, key: u64) {
+        self.all.get_mut(&key).expect("an operation stays while it has a probe").probes_open -= 1;
+    }
+
+    /// Whether a slow request of the operation is looked into.
+    pub fn takes_slow(&mut self, key: u64, now_ms: u64) -> bool {
+        let Some(known) = self.all.get_mut(&key).filter(|known| known.is_always_inner()) else { return true };
+        let is_due = now_ms >= known.next_slow_ms;
+        if is_due {
+            known.next_slow_ms = now_ms + SLOW_INTERVAL_MS;
+        }
+        is_due
+    }
+
+    pub fn learn(&mut self, key: u64, position: Position, now_ms: u64) {
+        let Some(known) = self.all.get_mut(&key) else { return };
+        known.findings = KEPT.min(known.findings + 1);
+        known.inner = known.inner << 1 | u32::from(position == Position::Inner);
+        known.outside = known.outside << 1 | u32::from(position == Position::Outside);
+        if position != Position::Outside {
+            known.inside_until_ms = now_ms + MEMORY_MS;
+        }
+        if position == Position::Inner {
+            known.inner_until_ms = now_ms + MEMORY_MS;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! This host's part in finding the ancestors of another's suspects.
+
+use backtrail_model::ending::Ending;
+use backtrail_model::outcome::{KIND_CLIENT, KIND_CONSUMER, KIND_PRODUCER, KIND_SERVER};
+use backtrail_model::proto::SpanHead;
+use backtrail_model::record::{Header, LOOSE_VISIT};
+use backtrail_model::{Rank, TraceId};
+use backtrail_rules::decides_outcome;
+use backtrail_wire::ancestry::{ANSWERED_MS, Outline, Step, mark, span_key};
+use backtrail_wire::fingerprints::Fingerprints;
+
+use super::operations;
+use crate::core::Agent;
+use crate::core::pin::Hold;
+use crate::core::templates::span_of;
+
+/// A host outlines at most so many spans of one trace, from at most so many stretches of its pool.
+const MOST_STEPS: usize = 1_024;
+const MOST_EXTENTS: usize = 64;
+/// A finding, an offer and a roll call take no longer.
+const KEPT_MS: u64 = ANSWERED_MS + 2_000;
+
+impl Agent {
+    pub(super) fn outline(&mut self, traces: &Fingerprints) -> Vec<Outline> {
+        let mut outlines = Vec::new();
+        for (_, called) in self.pool.sift(&traces.to_vec()) {
+            let is_cut = self.pool.evicted.matches(&self.pool.memory, called).next().is_some();
+            let mut outline = Outline { fingerprint: called.0, steps: Vec::new(), is_cut };
+            for (trace, hash) in self.find(called) {
+                let (spans, is_cut) = self.spans_of(trace, hash);
+                outline.steps.extend(spans.iter().map(|(header, span)| self.step(header, span)));
+                outline.is_cut |= is_cut;
+            }
+            outlines.extend(Some(outline).filter(|it| it.is_cut || !it.steps.is_empty()));
+        }
+        outlines
+    }
+
+    /// The trace's spans on this host, newest first, and whether any are left out. A parent ends after its children.
+    pub(super) fn spans_of(&mut self, trace: TraceId, hash: u64) -> (Vec<(Header, Vec<u8>)>, bool) {
+        let (pool, mut spans) = (&mut self.pool, Vec::new());
+        for (place, extent) in Vec::from_iter(pool.log.extents(hash).take(MOST_EXTENTS + 1)).into_iter().enumerate() {
+            if place == MOST_EXTENTS || spans.len() >= MOST_STEPS {
+                return (spans, true);
+            }
+            let records = pool.log.read(&pool.memory, extent, trace);
+            spans.extend(
+                records.filter_map(|(it, _)| Some((it.header, span_of(&self.templates, it.body)?.into_owned()))),
+            );
+        }
+        (spans, false)
+    }
+
+    fn step(&mut self, header: &Header, span: &[u8]) -> Step {
+        let head = SpanHead::scan(span);
+        let (kind, is_judged) = (u64::from(head.kind), decides_outcome(header.flags));
+        let [id, parent] = [head.id, head.parent].map(|id| span_key(self.settings.key, header.trace, id));
+        let mut step = Step { id, parent, marks: 0 };
+        if !is_judged && !matches!(kind, KIND_SERVER | KIND_CONSUMER) {
+            step.marks = if kind == KIND_PRODUCER { mark::PRODUCER } else { 0 };
+            return step;
+        }
+        let source = self.sources.get(header.source).map(|held| held.source.clone()).unwrap_or_default();
+        step.marks = match kind {
+            KIND_SERVER if !self.judge.is_delivery(&source.service, span) => mark::REQUEST,
+            KIND_SERVER | KIND_CONSUMER => mark::REQUEST | mark::MESSAGE,
+            KIND_PRODUCER => mark::PRODUCER,
+            _ if kind == KIND_CLIENT || head.parent == 0 => 0,
+            _ => mark::REQUEST | mark::MESSAGE,
+        };
+        step.marks |= match Ending::of(header.flags, span) {
+            Ending::Answered if head.duration_ns().is_some_and(|ns| ns > 0) => mark::ANSWERED,
+            Ending::Answered => 0,
+            _ => mark::UNWELL,
+        };
+        if is_judged && head.parent != 0 && step.marks & mark::MESSAGE == 0 {
+            let names = self.judge.cause("", span, &source);
+            let operation = operations::key(&names.service, self.settings.key.operation(&names.operation));
+            if self.suspects.operations.get(operation).is_called_from_outside(self.now.ms) {
+                step.marks |= mark::CALLED_FROM_OUTSIDE;
+            }
+            // A plug-in's entry is probed only once it is above some stock SDK's suspect.
+            if header.visit != LOOSE_VISIT {
+                self.probe(header.trace, &head, operation);
+            }
+        }
+        step
+    }
+
+    pub(super) fn keep_all(&mut self, link: usize, traces: &Fingerprints) {
+        self.find_all(traces).into_iter().for_each(|(trace, hash)| self.keep(link, trace, hash));
+    }
+
+    /// Pins a suspect's trace at the lowest rank, so it takes no flagged trace's room.
+    pub(super) fn keep(&mut self, link: usize, trace: TraceId, hash: u64) {
+        if self.pins.get(hash).is_none() && !self.is_watched(hash) && self.pin(trace, hash, Rank::Related, 0) {
+            let hold = Hold { link: link as u16, until_ms: self.now.ms + KEPT_MS };
+            self.pins.get_mut(hash).expect("it was just pinned").held = Some(hold);
+            self.pins.raise(hash, Rank::Related);
+        }
+    }
+}

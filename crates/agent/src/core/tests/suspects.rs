@@ -1,0 +1,256 @@
+//! Holding a stock span's trigger until its ancestors are known.
+
+use backtrail_model::record::{LOOSE_VISIT, flag};
+use backtrail_model::{OperationKey, Threshold};
+use backtrail_wire::ancestry::{Finding, FromHost, Health, Position, Step, Suspect, ToHost, VERSION, mark, span_key};
+
+use super::pool_search::request;
+use super::rates::{counted, report_of};
+use super::redaction::wrap;
+use super::*;
+
+const EXPORTED: u8 = flag::TOP | flag::ENTRY | flag::AUTOMATIC | flag::REPEATABLE;
+const SERVER: u8 = 2;
+const CONSUMER: u8 = 5;
+const PARENT: u64 = 7;
+const FAILED: &[(&str, &str)] = &[("http.status_code", "500")];
+
+/// A span with the ID 2. Its IDs and kind come before its times, as in any span from the OTLP ports.
+fn exported(trace: u64, kind: u8, parent: u64, duration_ms: u64, attributes: &[(&str, &str)]) -> Vec<u8> {
+    let common = request("quote", duration_ms, attributes);
+    let after_kind = common.windows(2).position(|field| field == [0x30, 2]).unwrap() + 2;
+    let head = [wrap(&[2], &2u64.to_be_bytes()), wrap(&[4], &parent.to_be_bytes()), wrap(&[5], b"quote")].concat();
+    record(trace, LOOSE_VISIT, EXPORTED, Body::Span(&[&head, &[0x30, kind][..], &common[after_kind..]].concat()))
+}
+
+fn failed(trace: u64) -> Vec<u8> {
+    exported(trace, SERVER, PARENT, 40, FAILED)
+}
+
+fn healthy(trace: u64) -> Vec<u8> {
+    exported(trace, SERVER, PARENT, 40, &[])
+}
+
+fn slow(trace: u64) -> Vec<u8> {
+    exported(trace, SERVER, PARENT, 900, &[])
+}
+
+fn upgraded(pool_bytes: usize) -> Rig {
+    let mut rig = Rig::new(pool_bytes);
+    rig.raise_version();
+    rig
+}
+
+/// Its operation has been found 32 times in this position.
+fn taught(position: Position) -> Rig {
+    let mut rig = upgraded(8 << 20);
+    rig.export_spans(Vec::from_iter((1_000..1_100).map(healthy)));
+    assert_eq!(rig.find_all(Health::Healthy, position).len(), 32);
+    let operation = KEY.operation("quote");
+    let limit = |operation| Threshold { service: "rates".into(), operation, slow_ns: 100_000_000, is_own: true };
+    rig.receive(0, ToAgent::Thresholds(vec![limit(operation), limit(OperationKey::OTHERS)]));
+    rig
+}
+
+impl Rig {
+    fn raise_version(&mut self) {
+        (0..LINKS).for_each(|link| self.receive(link, ToAgent::ClusterVersion(VERSION)));
+    }
+
+    fn export_spans(&mut self, records: impl AsRef<[Vec<u8>]>) {
+        self.ingest(Batch { records: &records.as_ref().concat(), ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) });
+    }
+
+    fn suspects(&mut self) -> Vec<(usize, Suspect)> {
+        let batches = self.take(|link, message| match message {
+            ToCoordinator::Ancestry(FromHost::Suspects(all)) => Some(Vec::from_iter(all.iter().map(|&it| (link, it)))),
+            _ => None,
+        });
+        batches.concat()
+    }
+
+    /// Answers every suspect that has been sent, and returns them.
+    fn find_all(&mut self, health: Health, position: Position) -> Vec<(usize, Suspect)> {
+        let suspects = self.suspects();
+        for &(link, Suspect { number, .. }) in &suspects {
+            let findings = ToHost::Findings(vec![Finding { number, health, position: Some(position) }]);
+            self.receive(link, ToAgent::Ancestry(findings.into()));
+        }
+        suspects
+    }
+
+    fn fired_and_dismissed(&self, class: Class) -> (u64, u64) {
+        (self.counts(class).fired, self.counts(class).dismissed)
+    }
+}
+
+#[test]
+fn only_a_healthy_request_dismisses_a_trigger_and_any_other_fires_as_of_its_span() {
+    for (health, counts) in [(Health::Healthy, (0, 1)), (Health::Unwell, (1, 0)), (Health::Unproven, (1, 0))] {
+        let mut rig = upgraded(4 << 20);
+        rig.export_spans([failed(1)]);
+        rig.wait(5_600);
+        assert_eq!((rig.fired_and_dismissed(Class::Error), rig.is_pinned(1)), ((0, 0), true));
+        assert!(!rig.agent.may_say_goodbye());
+        rig.find_all(health, Position::Inner);
+        assert_eq!(rig.fired_and_dismissed(Class::Error), counts);
+        assert_eq!(
+            Vec::from_iter(rig.offers().iter().map(|(_, offer)| offer.waited_ms)),
+            vec![5_600; counts.0 as usize]
+        );
+        rig.wait(5_000);
+        assert_eq!(rig.is_pinned(1), health != Health::Healthy);
+    }
+}
+
+#[test]
+fn a_root_a_consumer_a_delivery_and_a_rule_of_the_file_fire_at_once() {
+    let mut rig = upgraded(4 << 20);
+    let pushed = [("http.status_code", "500"), ("messaging.system", "sns")];
+    rig.export_spans([exported(1, SERVER, 0, 40, FAILED), exported(2, CONSUMER, PARENT, 40, FAILED)]);
+    rig.export_spans([exported(3, SERVER, PARENT, 40, &pushed)]);
+    assert_eq!(rig.counts(Class::Error).fired, 3);
+    rig.agent.set_rules(Rules::parse("[[rule]]\nname = 'inner'\nspans = 'any'\nfailed = true").unwrap());
+    rig.export_spans([failed(4)]);
+    assert_eq!(rig.counts(Class::Error).fired, 4);
+    rig.agent.set_rules(Rules::parse("[[rule]]\nname = 'long'\nmin_duration = '10ms'").unwrap());
+    rig.export_spans([failed(5)]);
+    rig.find_all(Health::Healthy, Position::Inner);
+    assert_eq!([Class::Error, Class::Slow].map(|class| rig.fired_and_dismissed(class)), [(4, 1), (1, 0)]);
+}
+
+#[test]
+fn nothing_is_held_before_the_cluster_version_is_raised() {
+    let mut rig = Rig::new(4 << 20);
+    rig.export_spans([failed(1), healthy(2)]);
+    assert_eq!(rig.counts(Class::Error).fired, 1);
+    assert!(rig.sent.iter().all(|(_, message)| !matches!(message, ToCoordinator::Ancestry(_))));
+}
+
+#[test]
+fn a_trigger_goes_to_the_next_coordinator_and_fires_if_none_answers() {
+    let mut rig = upgraded(4 << 20);
+    rig.export_spans([failed(1)]);
+    rig.suspects();
+    rig.wait(2_000);
+    rig.agent.link_down(rig.now, owners(1)[0]);
+    rig.wait(300);
+    let (link, again) = rig.suspects().into_iter().find(|(_, suspect)| suspect.trigger.is_some()).unwrap();
+    assert!(link == owners(1)[1] && again.waited_ms >= 2_000);
+    rig.wait(5_600);
+    assert_eq!(rig.counts(Class::Error).fired, 1);
+}
+
+#[test]
+fn a_held_trigger_outlives_a_kill() {
+    let mut rig = upgraded(4 << 20);
+    rig.export_spans([failed(1), exported(2, SERVER, 0, 40, FAILED)]);
+    let mut rig = rig.restart();
+    rig.raise_version();
+    rig.wait(300);
+    rig.find_all(Health::Unproven, Position::Outside);
+    assert_eq!(rig.fired_and_dismissed(Class::Error), (2, 0));
+    assert!(rig.offers().iter().any(|(_, offer)| offer.trace == id(1) && offer.reason.trigger().is_some()));
+}
+
+#[test]
+fn a_held_trigger_joins_a_trace_that_is_collected_as_an_error() {
+    let mut rig = taught(Position::Inner);
+    rig.export_spans([failed(1), failed(2)]);
+    rig.ask(0, 1, Class::Error);
+    rig.ask(0, 2, Class::Slow);
+    rig.ask(0, 3, Class::Error);
+    rig.export_spans([failed(3)]);
+    rig.find_all(Health::Healthy, Position::Inner);
+    assert_eq!(rig.fired_and_dismissed(Class::Error), (2, 1));
+}
+
+#[test]
+fn a_known_entry_fires_at_once_until_a_request_is_seen_above_it() {
+    let mut rig = taught(Position::Outside);
+    rig.export_spans([failed(1), slow(2)]);
+    assert_eq!([Class::Error, Class::Slow].map(|class| rig.counts(class).fired), [1, 1]);
+    rig.wait(10_000);
+    rig.export_spans([healthy(3)]);
+    rig.find_all(Health::Healthy, Position::Inner);
+    rig.export_spans([failed(4)]);
+    assert_eq!((rig.counts(Class::Error).fired, rig.is_pinned(4)), (1, true));
+}
+
+#[test]
+fn an_inner_operation_takes_no_pin_and_its_unproven_flood_yields_to_errors() {
+    let mut rig = taught(Position::Inner);
+    rig.export_spans(Vec::from_iter((2_000..3_100).map(failed)));
+    assert_eq!(rig.agent.status().pins, 0);
+    rig.find_all(Health::Unproven, Position::Inner);
+    assert_eq!([Class::Error, Class::Slow].map(|class| rig.counts(class).fired), [1_024, 76]);
+}
+
+#[test]
+fn an_inner_operations_slow_requests_are_spared_until_it_turns_out_to_be_an_entry() {
+    let mut rig = taught(Position::Inner);
+    rig.export_spans(Vec::from_iter((1..=50).map(slow)));
+    assert_eq!(rig.agent.spared_triggers(), 49);
+    rig.wait(5_600);
+    assert_eq!(rig.find_all(Health::Unproven, Position::Outside).len(), 1);
+    assert_eq!(rig.find_all(Health::Unproven, Position::Outside).len(), 49);
+    assert_eq!(rig.counts(Class::Slow).fired, 50);
+}
+
+#[test]
+fn a_slow_request_that_waited_for_its_threshold_is_held_too() {
+    let mut rig = upgraded(4 << 20);
+    rig.export_spans([slow(1)]);
+    let limit = Threshold { service: "rates".into(), operation: KEY.operation("quote"), slow_ns: 1, is_own: true };
+    rig.receive(0, ToAgent::Thresholds(vec![limit]));
+    rig.find_all(Health::Healthy, Position::Inner);
+    assert_eq!(rig.fired_and_dismissed(Class::Slow), (0, 1));
+}
+
+#[test]
+fn an_outline_tells_each_requests_outcome_and_whether_its_callers_are_outside() {
+    let outline = |rig: &mut Rig, record: Vec<u8>| {
+        rig.export_spans([record]);
+        let traces = [1, 2].map(|trace| KEY.fingerprint(id(trace))).into_iter().collect();
+        rig.receive(0, ToAgent::Ancestry(ToHost::Look { number: 3, traces }.into()));
+        let answers = rig.take(|_, message| match message {
+            ToCoordinator::Ancestry(FromHost::Outlines { look: 3, outlines }) => Some(outlines.clone()),
+            _ => None,
+        });
+        let [outline] = answers.concat().try_into().unwrap();
+        let [Step { id: own, parent, marks }] = outline.steps.try_into().unwrap();
+        assert_eq!([own, parent], [2, PARENT].map(|span| span_key(KEY, id(1), span)));
+        marks
+    };
+    let well = mark::REQUEST | mark::ANSWERED;
+    assert_eq!(outline(&mut upgraded(4 << 20), healthy(1)), well);
+    assert_eq!(outline(&mut upgraded(4 << 20), failed(1)), mark::REQUEST | mark::UNWELL);
+    assert_eq!(outline(&mut upgraded(4 << 20), exported(1, SERVER, PARENT, 0, &[])), mark::REQUEST);
+    assert_eq!(outline(&mut upgraded(4 << 20), exported(1, CONSUMER, PARENT, 40, &[])), well | mark::MESSAGE);
+    assert_eq!(outline(&mut taught(Position::Outside), healthy(1)), well | mark::CALLED_FROM_OUTSIDE);
+
+    // Its callers may all have begun to die before they export.
+    let mut rig = taught(Position::Inner);
+    rig.export_spans(Vec::from_iter((2_000..2_100).map(failed)));
+    rig.find_all(Health::Unproven, Position::Outside);
+    assert_eq!(outline(&mut rig, healthy(1)), well);
+}
+
+#[test]
+fn a_request_with_a_parent_enters_the_fleet_only_if_its_operation_is_called_from_outside() {
+    let rows = |positions: [Position; 2]| {
+        let report = report_of(|rig| {
+            rig.raise_version();
+            rig.export_spans([exported(9, SERVER, 0, 40, &[])]);
+            for (trace, position) in (1..).zip(positions) {
+                rig.export_spans([healthy(trace)]);
+                rig.find_all(Health::Unproven, position);
+            }
+        });
+        let doubtful = report.rows.iter().filter(|row| row.is_doubtful).map(|row| row.requests.count);
+        (counted(&report).map(|(requests, _)| requests), doubtful.sum::<u64>())
+    };
+    assert_eq!(rows([Position::Inner; 2]), ([3, 1], 0));
+    assert_eq!(rows([Position::Outside; 2]), ([3, 3], 0));
+    assert_eq!(rows([Position::Inner, Position::Outside]), ([3, 3], 2));
+}

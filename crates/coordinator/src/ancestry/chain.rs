@@ -1,0 +1,152 @@
+//! What the spans above a suspect prove.
+
+use backtrail_model::HostId;
+use backtrail_wire::ancestry::{Health, Position, Step, Suspect, mark};
+
+/// One trace's spans, as hosts have outlined them in one look.
+#[derive(Debug, Default)]
+pub(super) struct Tree {
+    steps: Vec<(Step, HostId)>,
+    /// Some host has left spans out.
+    is_cut: bool,
+}
+
+/// The suspect's ancestors, as far as they are known.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Chain {
+    pub health: Health,
+    pub position: Position,
+    /// The last parent is in no outline. If not, nothing that further hosts have can change the finding.
+    pub lacks_parent: bool,
+    pub hosts: Vec<HostId>,
+}
+
+impl Tree {
+    pub fn add(&mut self, host: HostId, steps: Vec<Step>, is_cut: bool) {
+        self.steps.extend(steps.into_iter().map(|step| (step, host)));
+        self.is_cut |= is_cut;
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.is_cut
+    }
+
+    pub fn sort(&mut self) {
+        self.steps.sort_unstable_by_key(|(step, _)| step.id);
+    }
+
+    /// An exporter's copies share an ID, and so do the two halves of a Zipkin span.
+    fn spans(&self, id: u64) -> &[(Step, HostId)] {
+        let rest = &self.steps[self.steps.partition_point(|(step, _)| step.id < id)..];
+        &rest[..rest.partition_point(|(step, _)| step.id == id)]
+    }
+
+    /// The tree must be sorted. A parent that it lacks may be outside the fleet only if every host `has_said`.
+    pub fn climb(&self, suspect: &Suspect, has_said: bool) -> Chain {
+        let mut chain =
+            Chain { health: Health::Unproven, position: Position::Outside, lacks_parent: false, hosts: Vec::new() };
+        // The marks of the topmost request so far, whether it or a span above it is unwell, and the last span's marks.
+        let (mut top, mut is_unwell, mut last) = (0, false, mark::REQUEST);
+        let mut id = suspect.parent;
+        // Spans can be their own ancestors.
+        let is_whole = (0..=self.steps.len()).find_map(|_| {
+            let spans @ [(first, _), ..] = self.spans(id) else {
+                chain.lacks_parent = true;
+                return Some(last & mark::CALLED_FROM_OUTSIDE != 0 && has_said && !self.is_cut);
+            };
+            let marks = spans.iter().fold(0, |marks, (step, _)| marks | step.marks);
+            chain.hosts.extend(spans.iter().map(|&(_, host)| host));
+            if chain.position == Position::Outside {
+                chain.position = Position::Called;
+            }
+            // A request right below a producer is a pushed message.
+            if marks & mark::PRODUCER != 0 && last & mark::REQUEST != 0 && !suspect.is_message {
+                return Some(true);
+            }
+            if marks & mark::REQUEST != 0 {
+                (top, is_unwell, chain.position) = (marks, false, Position::Inner);
+            }
+            is_unwell |= marks & mark::UNWELL != 0;
+            (last, id) = (marks, first.parent);
+            match spans.iter().all(|(step, _)| step.parent == id) {
+                true => (id == 0 || marks & mark::MESSAGE != 0).then_some(true),
+                false => Some(false),
+            }
+        });
+        if is_unwell && top != 0 {
+            chain.health = Health::Unwell;
+        } else if is_whole == Some(true) && top & mark::ANSWERED != 0 {
+            chain.health = Health::Healthy;
+        }
+        chain
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mark::*;
+
+    use super::*;
+
+    const WELL: u8 = REQUEST | ANSWERED;
+    const FAILED: u8 = REQUEST | UNWELL;
+    const LOST: u64 = 99;
+
+    /// Its ID, its parent and its marks.
+    type Span = (u64, u64, u8);
+
+    /// The suspect's parent is span 1.
+    fn climb(spans: &[Span], has_said: bool, is_cut: bool) -> (Health, Position) {
+        let mut tree = Tree::default();
+        tree.add(HostId(1), spans.iter().map(|&(id, parent, marks)| Step { id, parent, marks }).collect(), is_cut);
+        tree.sort();
+        let suspect = Suspect {
+            number: 0,
+            fingerprint: 1,
+            parent: 1,
+            operation: 0,
+            waited_ms: 0,
+            trigger: None,
+            is_usually_inner: false,
+            is_message: false,
+        };
+        let chain = tree.climb(&suspect, has_said);
+        (chain.health, chain.position)
+    }
+
+    #[test]
+    fn only_an_unbroken_chain_to_an_answered_top_is_healthy() {
+        use Health::*;
+        use Position::*;
+        let cases: [(&str, &[Span], _); 18] = [
+            ("a healthy root", &[(1, 2, 0), (2, 0, WELL)], (Healthy, Inner)),
+            ("a failure between", &[(1, 2, 0), (2, 3, FAILED), (3, 4, 0), (4, 0, WELL)], (Healthy, Inner)),
+            ("a failed root", &[(1, 2, 0), (2, 3, WELL), (3, 4, 0), (4, 0, FAILED)], (Unwell, Inner)),
+            ("an open root", &[(1, 2, 0), (2, 0, REQUEST)], (Unproven, Inner)),
+            ("an open copy beside the last", &[(1, 2, 0), (2, 0, REQUEST), (2, 0, WELL)], (Healthy, Inner)),
+            ("a failed copy", &[(1, 2, 0), (2, 0, FAILED), (2, 0, WELL)], (Unwell, Inner)),
+            ("no parent", &[(2, 0, WELL)], (Unproven, Outside)),
+            ("a gateway that died after its call", &[(1, LOST, 0)], (Unproven, Called)),
+            ("the same, further up", &[(1, 2, 0), (2, 3, WELL), (3, LOST, 0)], (Unproven, Inner)),
+            ("a gateway that exported nothing", &[(1, 2, 0), (2, LOST, WELL)], (Unproven, Inner)),
+            ("an outside caller", &[(1, 2, 0), (2, LOST, WELL | CALLED_FROM_OUTSIDE)], (Healthy, Inner)),
+            ("a phone above the suspect", &[(1, 2, 0), (2, 0, ANSWERED)], (Unproven, Called)),
+            ("a phone above a failed entry", &[(1, 2, 0), (2, 3, FAILED), (3, 0, ANSWERED)], (Unwell, Inner)),
+            ("a failed proxy above the top", &[(1, 2, WELL), (2, 0, UNWELL)], (Unwell, Inner)),
+            ("a consumer", &[(1, 2, 0), (2, 3, WELL | MESSAGE), (3, 0, FAILED)], (Healthy, Inner)),
+            ("a producer above the suspect", &[(1, 2, PRODUCER), (2, 0, WELL)], (Unproven, Called)),
+            ("a loop", &[(1, 2, WELL), (2, 1, WELL)], (Unproven, Inner)),
+            ("one ID with two parents", &[(1, 0, WELL), (1, LOST, WELL)], (Unproven, Inner)),
+        ];
+        for (case, spans, expected) in cases {
+            assert_eq!(climb(spans, true, false), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_parent_is_outside_only_if_every_host_has_shown_all_that_it_has() {
+        let spans = [(1, 2, 0), (2, LOST, WELL | CALLED_FROM_OUTSIDE)];
+        assert_eq!(climb(&spans, false, false).0, Health::Unproven);
+        assert_eq!(climb(&spans, true, true).0, Health::Unproven);
+    }
+}

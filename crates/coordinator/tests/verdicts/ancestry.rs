@@ -1,0 +1,142 @@
+//! A stock span's ancestors are looked at without collecting its trace, and a stock trace rests until its exports are due.
+
+use backtrail_model::{Class, ClusterKey, RuleTag};
+use backtrail_wire::ancestry::{Finding, FromHost, Health, HeldTrigger, Position, Step, Suspect, ToHost, mark};
+use backtrail_wire::link::{OfferReason, ToCoordinator};
+use backtrail_wire::store::StoreReply;
+
+use crate::rig::{Rig, TRACE};
+
+const CALL: Step = Step { id: 1, parent: 2, marks: 0 };
+const ROOT: Step = Step { id: 2, parent: 0, marks: mark::REQUEST | mark::ANSWERED };
+const ENTRY: Step = Step { parent: 99, marks: ROOT.marks | mark::CALLED_FROM_OUTSIDE, ..ROOT };
+
+/// Host 0 has these spans above the suspects of host 1.
+fn fleet(steps: &[Step]) -> Rig {
+    let mut rig = Rig::on_defaults(4);
+    (0..4).for_each(|host| rig.send(host, ToCoordinator::Ancestry(FromHost::Ready)));
+    rig.hosts[0].steps = steps.into();
+    rig
+}
+
+fn suspect(rig: &mut Rig, is_usually_inner: bool) {
+    let trigger = Some(HeldTrigger { trace: TRACE, class: Class::Error, kind: 0, rule: RuleTag(1) });
+    let (number, fingerprint, is_message) = (rig.now_ms, ClusterKey::default().fingerprint(TRACE).0, false);
+    let suspect =
+        Suspect { number, fingerprint, parent: 1, operation: 5, waited_ms: 0, trigger, is_usually_inner, is_message };
+    rig.send(1, ToCoordinator::Ancestry(FromHost::Suspects(vec![suspect])));
+}
+
+fn findings(rig: &mut Rig) -> Vec<(Health, Option<Position>)> {
+    let heard = rig.hosts[1].ancestry.drain(..);
+    let findings = heard.flat_map(|message| if let ToHost::Findings(all) = message { all } else { Vec::new() });
+    findings.map(|Finding { health, position, .. }| (health, position)).collect()
+}
+
+fn heard(rig: &mut Rig, is_meant: fn(&ToHost) -> bool) -> Vec<usize> {
+    rig.hosts.iter_mut().map(|host| host.ancestry.extract_if(.., |message| is_meant(message)).count()).collect()
+}
+
+fn looks(rig: &mut Rig) -> Vec<usize> {
+    heard(rig, |message| matches!(message, ToHost::Look { .. }))
+}
+
+fn is_pending(rig: &mut Rig) -> bool {
+    rig.core.handle_store(rig.now(), StoreReply::IsPending { query: 1, trace: TRACE });
+    rig.run(10);
+    rig.pending.is_some()
+}
+
+#[test]
+fn a_suspect_is_pending_until_the_exports_are_due_and_costs_no_collection() {
+    let mut rig = fleet(&[CALL, ROOT]);
+    suspect(&mut rig, false);
+    rig.run(5_300);
+    assert_eq!(heard(&mut rig, |message| matches!(message, ToHost::Keep(_))), [1; 4]);
+    assert!(is_pending(&mut rig) && looks(&mut rig) == [0; 4]);
+    rig.run(500);
+    assert_eq!(findings(&mut rig), [(Health::Healthy, Some(Position::Inner))]);
+    assert!(!is_pending(&mut rig));
+    assert_eq!((rig.core.stats().begun, rig.core.stats().rolled), (0, 0));
+}
+
+#[test]
+fn only_the_usual_hosts_are_asked_until_the_caller_moves() {
+    let mut rig = fleet(&[CALL, ROOT]);
+    for (caller, asked) in [(0, [1; 4]), (0, [1, 0, 0, 0]), (2, [2, 1, 1, 1]), (2, [1, 0, 1, 0])] {
+        let steps = Vec::from_iter(rig.hosts.iter_mut().flat_map(|host| host.steps.drain(..)));
+        rig.hosts[caller].steps = steps;
+        suspect(&mut rig, true);
+        rig.run(6_200);
+        assert_eq!(looks(&mut rig), asked);
+        assert_eq!(findings(&mut rig), [(Health::Healthy, Some(Position::Inner))]);
+    }
+}
+
+#[test]
+fn a_request_that_runs_on_is_looked_at_once_more_in_time_to_be_stored() {
+    for (ends, health) in [(true, Health::Healthy), (false, Health::Unproven)] {
+        let mut rig = fleet(&[CALL]);
+        suspect(&mut rig, true);
+        rig.run(6_500);
+        assert_eq!(findings(&mut rig), []);
+        rig.hosts[0].steps.extend(ends.then_some(ROOT));
+        rig.run(800);
+        assert_eq!(findings(&mut rig)[0].0, health);
+    }
+}
+
+#[test]
+fn a_parent_is_not_outside_while_a_host_that_may_have_it_cannot_say() {
+    let mut rig = fleet(&[CALL, ENTRY]);
+    let mut finding = |change: &dyn Fn(&mut Rig)| {
+        change(&mut rig);
+        suspect(&mut rig, false);
+        rig.run(9_000);
+        findings(&mut rig)
+    };
+    assert_eq!(finding(&|_| {}), [(Health::Healthy, Some(Position::Inner))]);
+    // An agent of an earlier release is never ready.
+    assert_eq!(finding(&|rig| rig.describe(3, |_| {})), [(Health::Unproven, Some(Position::Inner))]);
+    assert_eq!(finding(&|rig| rig.kill(3)), [(Health::Healthy, Some(Position::Inner))]);
+    assert_eq!(finding(&|rig| rig.kill(0)), [(Health::Unproven, None)]);
+}
+
+#[test]
+fn the_trigger_of_a_lost_host_stores_its_trace_unless_the_request_was_healthy() {
+    for (steps, stored) in [(&[CALL][..], 1), (&[CALL, ROOT], 0)] {
+        let mut rig = fleet(steps);
+        rig.describe(0, |info| info.export_delay_ms = 5_000);
+        rig.send(0, ToCoordinator::Ancestry(FromHost::Ready));
+        rig.loose_span(0, 2, 10);
+        suspect(&mut rig, true);
+        rig.kill(1);
+        rig.run(10_000);
+        assert_eq!(rig.revisions.len(), stored);
+        for (_, seal) in &rig.revisions {
+            assert_eq!((seal.headline.spans, &*seal.triggers[0].cause.rule), (1, "failed"));
+            assert!(seal.gaps.iter().any(|gap| gap.host.as_deref() == Some("host-1")));
+        }
+    }
+}
+
+#[test]
+fn a_stock_trace_gets_two_roll_calls_and_two_verdicts_however_many_exports_come() {
+    for (delay_ms, answer_ms) in [(5_000, 0), (5_500, 0), (5_500, 200)] {
+        let mut rig = Rig::on_defaults(12);
+        (0..12).for_each(|host| rig.describe(host, |info| info.export_delay_ms = delay_ms));
+        rig.hosts.iter_mut().for_each(|host| host.delay_ms = answer_ms);
+        rig.run(1_000);
+        rig.loose_span(0, 0, 10);
+        rig.fire(0, Class::Error);
+        for host in 1..12 {
+            rig.run(450);
+            rig.loose_span(host, 0, 10);
+            rig.offer(host, OfferReason::Late);
+        }
+        rig.run(2_000);
+        assert_eq!(Vec::from_iter(rig.revisions.iter().map(|(_, seal)| seal.headline.spans)), [12]);
+        let stats = rig.core.stats();
+        assert!(stats.rolled == 2 && stats.verdicts <= 2, "{delay_ms}, {answer_ms}: {stats:?}");
+    }
+}

@@ -1,0 +1,48 @@
+# Dismissing a stock span's trigger
+
+**Problem.** A stock SDK sends no trails, so every service passed for an entry. In the lab's `storm-stock`, 0.7.0 stored 32% of the healthy requests, and its rates counted each request 11.8 times.
+Each export also outdated a trace's roll call and verdict.
+
+## The designs
+
+| Design | Why, or why not |
+| --- | --- |
+| Collect the trace, and dismiss it at the verdict | Not built. A dismissed request would cost all of a stored one but its commit. Its roll calls would leave watches, whose late work would be offered for a trace that no store has. And the ledger would name every such trigger to the store as pending. |
+| Learn which operations are inner, and fire nothing there | Not built. It loses the outside failures of a mostly inner operation, and every request whose entry died. |
+| Ask for one parent at a time | Not built. A chain of five hosts needs five round trips after the exports are due, and the 10 s have room for about three. |
+| **Hold the trigger on its host, and ask for outlines** | Built. A held trigger is no trace, so admission, pins, watches and the store never hear of it, and 0.7.0's nodes need only never be sent one. |
+
+The coordinator keeps enough of a held trigger to store its trace, since 0.7.0 stored a trace whose origin died 0.1 s after the export.
+That trace now lacks the dead host's spans, and says so. Only a span with no parent, a consumer's span and a known entry are pulled at once.
+
+## Evidence alone cannot find the top
+
+I meant learning to decide only what is asked. But these two requests leave the same spans:
+
+- An ingress that exports nothing calls `gateway`, which is healthy, above an inner error.
+- `gateway` dies before it exports anything, and the service below it is healthy, above an inner error.
+
+The first must be dismissed and the second stored. So a chain that ends in a missing parent is a proof only if that operation's parents have been outside in 16 findings, and in all of the last five minutes.
+Learning can therefore only make a proof fail. A cold fleet behind an ingress stores its survived errors for its first seconds, and so does an operation that has just become an entry, for five minutes.
+
+The agent learns, and not the coordinator. It needs the answer for three things of its own: firing at once, sparing `slow`, and placing rows of rates. No list is distributed, and no two coordinators can disagree.
+
+## Measured
+
+`storm-stock --hosts 24 --rps 300 --seconds 20 --coordinators 2 --stores 1`, on two cores of a busy machine. The CPU figures swing by half between runs, so only ratios within a run mean much.
+
+RESULTS
+
+## Wrong guesses
+
+- The first probes carried trace and span IDs. The manual promises that only hashes of an unflagged request leave its host, so they are 5-byte keyed hashes now, which are also shorter.
+- A built-in `failed` hides any rule of the file's on the same span. Dismissing it would have silenced `spans = "any"` rules, so the span is judged once more as an inner one.
+- I thought that dismissal would end the known issue of a sidecar's call whose parent comes after 20 s. It cannot: a parent that is still running looks like one that died, and doubt stores.
+
+## What is left
+
+- **A request with an outside parent is put to every host,** since a new gateway may have appeared above the known entry. That is one fingerprint for each host: about 8 kB at 2,000 hosts, against 32 kB for a stored trace (computed). Notes could narrow it.
+- **The questions are handled on the deciding thread.** `Ancestry` shares nothing with the parts, so it can move to a thread of its own. It was not measured above 2,000 requests a second.
+- **A plug-in that a stock SDK calls with no trail** still counts as an entry, in triggers and rates. Holding its triggers would delay every real failure behind a mesh's inbound proxy, and would judge its routes by the proxy's one threshold.
+- **An operation that is called from both sides** is `unattributed` in the fleet's rates. Counting it exactly takes a question for each request.
+- **A request that runs on for 2 s after an inner error** may be stored, and one that runs on for 7 s always is.
