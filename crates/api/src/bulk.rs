@@ -61,7 +61,10 @@ pub(crate) async fn status(api: State<Api>, headers: HeaderMap, body: Bytes) -> 
         return Ok(Json(json!({"traces": statuses_in_json(&api.reader(), &traces).await})).into_response());
     }
     let pair = |glance: Glance| [glance.revisions.min(255) as u8, glance.complete.into()];
-    let bytes = api.store.glance(&traces).await.into_iter().flat_map(|glance| glance.map_or(CANNOT_KNOW, pair));
+    let bytes = crate::moved::glance(&*api.store, &traces)
+        .await
+        .into_iter()
+        .flat_map(|glance| glance.map_or(CANNOT_KNOW, pair));
     Ok((BINARY, bytes.collect::<Vec<u8>>()).into_response())
 }
 

@@ -145,7 +145,8 @@ impl Summary {
             // Spans are counted by the length of a visit's stream. One that has lost its start may overlap the stored
             // spans by an unknown number. A host that is lost afterwards has a gap for that in place of its eviction.
             span_count_is_approximate: opened.revisions.len() > 1
-                && (has_gap(evidence, &[GapReason::Evicted]) || has_gap(evidence, LOST_HOST)),
+                && (has_gap(evidence, &[GapReason::Evicted]) || has_gap(evidence, LOST_HOST))
+                || opened.revisions.iter().any(|revision| revision.begins_sequel),
             host_count: evidence.headline.hosts,
             gap_count: evidence.gaps.len(),
             class: outline.class,

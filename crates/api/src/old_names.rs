@@ -41,6 +41,8 @@ impl OldNames {
 
 /// `None` if its note cannot be read, which must not fail a read or stop an index that has no other need of it.
 async fn is_old(store: &dyn Store, shard: u32, entry: Stored) -> Option<bool> {
+    // A moved seal was given its full names.
+    entry.part().is_none().then_some(())?;
     Some(Note::parse(&store.read(shard, entry.position, entry.location.note).await.ok()?).ok()?.is_outdated)
 }
 

@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::doubt::warnings;
 use crate::error::Failure;
 use crate::json::time_us;
+use crate::moved;
 use crate::old_names::OldNames;
 use crate::{Absence, BlindSpots, Revision, Store, Stored, Stretch, Unavailable};
 
@@ -53,7 +54,8 @@ type LoadedOnce = OnceCell<Arc<Block>>;
 
 #[derive(Default)]
 struct Cache {
-    blocks: HashMap<(u32, u64, Extent), Arc<LoadedOnce>>,
+    /// By shard, and the part or else the position of the pack.
+    blocks: HashMap<(u32, Result<u32, u64>, Extent), Arc<LoadedOnce>>,
     bytes: usize,
 }
 
@@ -111,7 +113,11 @@ impl Reader {
     }
 
     pub async fn revisions(&self, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>> {
-        self.by_shard(traces, |shard, traces| async move { self.store.revisions(shard, &traces).await }).await
+        self.by_shard(
+            traces,
+            |shard, traces| async move { self.revisions_for(shard, &traces, Wanted::Number(1)).await },
+        )
+        .await
     }
 
     /// For traces that have no revision, whether one may have been lost.
@@ -137,13 +143,10 @@ impl Reader {
         traces: &[TraceId],
         wanted: Wanted,
     ) -> Vec<Result<Vec<Revision>, Unavailable>> {
-        if wanted != Wanted::Latest {
-            return self.store.revisions(shard, traces).await;
+        if wanted == Wanted::Latest {
+            return moved::current(&*self.store, shard, traces).await;
         }
-        match self.store.current_revisions(shard, traces).await {
-            Ok(found) => found.into_iter().map(Ok).collect(),
-            Err(problem) => vec![Err(problem); traces.len()],
-        }
+        moved::with_moved(&*self.store, shard, traces, self.store.revisions(shard, traces).await).await
     }
 
     async fn look_up_in(
@@ -211,7 +214,7 @@ impl Reader {
     /// Opens one of a stored trace's revisions, or says that there is no such one.
     pub async fn choose(&self, trace: TraceId, mut all: Vec<Revision>, wanted: Wanted) -> Result<Opened, Failure> {
         if matches!(wanted, Wanted::Number(number) if number > Revision::count_numbered(&all)) {
-            all = self.store.current_revisions(trace.shard(self.store.shards()), &[trace]).await?.remove(0);
+            all = moved::current(&*self.store, trace.shard(self.store.shards()), &[trace]).await.remove(0)?;
         }
         let (count, latest) = (Revision::count_numbered(&all), Revision::count(&all));
         let wants_later = !matches!(wanted, Wanted::Number(number) if number <= count);
@@ -247,6 +250,7 @@ impl Reader {
         evidence.skeleton = Vec::new();
         evidence.rename(&self.old_names.renamings(&*self.store, trace.shard(self.store.shards()), &all).await?);
         last.changes().for_each(|change| change.apply(&mut evidence.gaps));
+        let evidence = self.with_earlier_stays(trace, &all, evidence).await?;
         let outline = Outline::of(&evidence.headline, &evidence.triggers, &evidence.gaps);
         let seal_bytes = held_bytes(&seal);
         let is_small = last.seal.location.block.len <= SHARED_BLOCK_BYTES && seal_bytes <= MOST_KEPT_BYTES;
@@ -286,22 +290,23 @@ impl Reader {
     }
 
     /// A seal's evidence as it was stored, without the cost of its block's spans.
-    pub async fn evidence(&self, trace: TraceId, Stored { position, location }: Stored) -> Option<Evidence> {
+    pub async fn evidence(&self, trace: TraceId, entry @ Stored { location, .. }: Stored) -> Option<Evidence> {
         let _permit =
             if location.block.len <= SHARED_BLOCK_BYTES { None } else { self.large_loads.acquire().await.ok() };
-        let bytes = self.store.read(trace.shard(self.store.shards()), position, location.block).await.ok()?;
+        let bytes = entry.block(&*self.store, trace.shard(self.store.shards())).await.ok()?;
         offload(bytes.len(), move || backtrail_pack::Entries::open(&bytes)?.evidence(location.slot)).await.ok()?
     }
 
-    pub async fn content(&self, trace: TraceId, Stored { position, location }: Stored) -> Result<Content, Unavailable> {
+    pub async fn content(&self, trace: TraceId, entry: Stored) -> Result<Content, Unavailable> {
+        let Stored { position, location } = entry;
         let shard = trace.shard(self.store.shards());
         let is_shared = location.block.len <= SHARED_BLOCK_BYTES;
         let cache = || self.cache.lock().expect("no holder panics");
-        let key = (shard, position, location.block);
+        let key = (shard, entry.part().ok_or(position), location.block);
         let cell = if is_shared { cache().blocks.entry(key).or_default().clone() } else { Arc::default() };
         let load = async || {
             let _permit = if is_shared { None } else { self.large_loads.acquire().await.ok() };
-            let bytes = self.store.read(shard, position, location.block).await?;
+            let bytes = entry.block(&*self.store, shard).await?;
             let block = offload(bytes.len(), move || Block::open(&bytes)).await?;
             if block.size() > MOST_KEPT_BYTES {
                 cache().blocks.remove(&key);
@@ -485,6 +490,9 @@ impl Entries {
 impl Stored {
     /// The entry's filter, or [`MATCH_ALL`] if it cannot be read or has an earlier release's terms.
     pub(crate) async fn filter(self, store: &dyn Store, shard: u32) -> Bytes {
+        if self.part().is_some() {
+            return MATCH_ALL;
+        }
         let note = store.read(shard, self.position, self.location.note).await.ok();
         note.and_then(|note| Some(note.slice_ref(Note::parse(&note).ok().filter(|it| !it.is_outdated)?.filter)))
             .unwrap_or(MATCH_ALL)

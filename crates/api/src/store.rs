@@ -46,6 +46,9 @@ pub struct Revision {
     /// The doubts that rulings added before the seal, and that it keeps.
     pub carried: Vec<Change>,
     pub rulings: Vec<Ruled>,
+    /// The revisions before it had moved to the bucket when it was sealed.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub begins_sequel: bool,
 }
 
 /// A revision that a decree made. It has the spans of the one before, and other gaps.
@@ -276,6 +279,11 @@ pub trait Store: Send + Sync + 'static {
     /// As [`Self::read`], for many parts that are not worth caching. They are quickest in order.
     async fn read_once(&self, shard: u32, parts: &[(u64, Extent)]) -> Vec<Result<Bytes, Unavailable>> {
         join_all(parts.iter().map(|&(position, extent)| self.read(shard, position, extent))).await
+    }
+
+    /// `None` without a bucket.
+    fn moved(&self) -> Option<&dyn crate::MovedTraces> {
+        None
     }
 
     /// The bytes that this node has on its disk, and the most that it may have.

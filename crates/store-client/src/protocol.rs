@@ -176,6 +176,9 @@ pub struct Status {
     pub retention: Duration,
     /// Its `--retention`.
     pub given_retention: Option<Duration>,
+    /// The classes that it would keep in the bucket for less time.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub class_retention: Vec<(backtrail_model::Category, Duration)>,
     /// It has been told to stop, and still takes part.
     pub is_parting: bool,
     /// With its steady times counted from now.

@@ -66,6 +66,9 @@ pub struct Config {
     #[arg(skip)]
     pub wall_clock: crate::WallClock,
 
+    #[arg(skip)]
+    pub bucket: Option<crate::BucketConfig>,
+
     #[command(flatten)]
     pub api: backtrail_api::Config,
 }

@@ -38,5 +38,6 @@ fn files() {
     versioned::<(Entry, StoredBy, Watch, Filing, Outline)>("pack-head");
     versioned::<Evidence>("pack-evidence");
     fixed::<(Placed, Filed, Ruling)>("index-rows");
+    fixed::<crate::replica::bucket::Moved>("moved");
     fixed::<(Base, Horizon, Testimony, TimeMemory)>("small-files");
 }

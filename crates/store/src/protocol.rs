@@ -127,6 +127,15 @@ pub enum Inner {
     Certify(Box<backtrail_node::Issued>),
     /// Each node's newest `Issued`.
     Certificates,
+    /// A `Whole` for each trace, from a replica that has applied this position.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Wholes((Group, Vec<TraceId>, u64)),
+    /// A `Result<(), Unavailable>`, with a block of the part with this number.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    MovedBlock((Group, u32, Extent)),
+    /// The date of the shard's oldest entry that has not moved, from its leader.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    UnmovedSince(Group),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

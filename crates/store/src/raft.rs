@@ -135,6 +135,8 @@ pub enum Note {
     /// The secret with which the store endorses memos. The first counts.
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     MemoKey([u8; 32]),
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Moved(crate::replica::bucket::Moved),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -192,6 +192,7 @@ pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Res
                     filing: seal.filing,
                     carried: Vec::new(),
                     rulings: Vec::new(),
+                    begins_sequel: false,
                 });
             }
             _ => return Ok(History::Expired),

@@ -85,6 +85,8 @@ impl FromIterator<Filed> for Rulings {
 
 /// The rulings of one run.
 pub(super) struct File {
+    /// They stand for all the rulings up to this position.
+    moved: Option<(Option<Arc<Rulings>>, u64)>,
     archived: Option<Arc<Rulings>>,
     newest: Option<Arc<Rulings>>,
 }
@@ -92,7 +94,9 @@ pub(super) struct File {
 impl File {
     /// In order, those that may name a seal at this position with these silent hosts.
     pub(super) fn after(&self, position: u64, silent: HostSum) -> impl Iterator<Item = &Filed> {
-        self.archived.iter().chain(&self.newest).flat_map(move |part| part.after(position, silent))
+        let moved = self.moved.iter().flat_map(|(moved, _)| moved).flat_map(move |it| it.after(position, silent));
+        let position = self.moved.as_ref().map_or(position, |(_, through)| position.max(through + 1));
+        moved.chain(self.archived.iter().chain(&self.newest).flat_map(move |part| part.after(position, silent)))
     }
 }
 
@@ -104,6 +108,8 @@ pub struct Docket(Arc<Shared>);
 struct Shared {
     newest: RwLock<Newest>,
     archived: Option<Archived>,
+    /// See [`Docket::set_moved`].
+    moved: RwLock<Option<(Docket, u64)>>,
 }
 
 /// The decrees that are not archived.
@@ -151,7 +157,9 @@ impl Docket {
         // With so few items expected, the cache is not split into smaller ones.
         let cache = Cache::with_weighter(32, CACHE_BYTES, Bytes);
         let newest = Newest { last_position, archived_through: last_position, ..Newest::default() };
-        Self(Shared { newest: newest.into(), archived: Some(Archived { archive, cache }) }.into())
+        Self(
+            Shared { newest: newest.into(), archived: Some(Archived { archive, cache }), moved: <_>::default() }.into(),
+        )
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Newest> {
@@ -189,14 +197,28 @@ impl Docket {
         });
     }
 
+    /// `moved` has the decrees up to this position that are in the bucket, which this docket may have dropped or never had.
+    pub fn set_moved(&self, moved: Self, through: u64) {
+        *self.0.moved.write().expect("no holder panics") = Some((moved, through));
+    }
+
+    fn moved(&self) -> Option<(Self, u64)> {
+        self.0.moved.read().expect("no holder panics").clone()
+    }
+
+    fn moved_file(&self, run: Run) -> Option<(Option<Arc<Rulings>>, u64)> {
+        self.moved().map(|(moved, through)| (moved.newest(run).0, through))
+    }
+
     /// The position of the newest decree, or zero if there is none.
     pub fn last_position(&self) -> u64 {
-        self.read().last_position
+        self.moved().map_or(0, |(moved, _)| moved.last_position()).max(self.read().last_position)
     }
 
     /// It may wait for the disk.
     pub fn has(&self, decree: &Decree) -> io::Result<bool> {
-        if self.read().names.contains_key(&(decree.author, decree.serial)) {
+        let lists = |docket: &Self| docket.read().names.contains_key(&(decree.author, decree.serial));
+        if lists(self) || self.moved().is_some_and(|(moved, _)| lists(&moved)) {
             return Ok(true);
         }
         self.0.archived.as_ref().map_or(Ok(false), |archived| archived.open()?.has(decree))
@@ -215,12 +237,14 @@ impl Docket {
                 it.open()?.rulings(run, through).map(|all| Rulings::from_iter(all).into())
             })
         };
-        Ok(File { archived: self.0.archived.as_ref().filter(|_| through > 0).map(load).transpose()?, newest })
+        let archived = self.0.archived.as_ref().filter(|_| through > 0).map(load).transpose()?;
+        Ok(File { moved: self.moved_file(run), archived, newest })
     }
 
     pub(super) fn file_in_memory(&self, run: Run) -> File {
         let (newest, through) = self.newest(run);
-        File { archived: self.0.archived.as_ref().and_then(|it| it.cache.get(&(run, through))), newest }
+        let archived = self.0.archived.as_ref().and_then(|it| it.cache.get(&(run, through)));
+        File { moved: self.moved_file(run), archived, newest }
     }
 
     /// About how many rulings it holds in memory, counting each once for each run.

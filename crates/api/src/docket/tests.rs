@@ -18,6 +18,7 @@ fn seal(position: u64) -> Revision {
         filing: Filing { cohort: Some(Cohort::of(300, &[])), heeded: 0 },
         carried: Vec::new(),
         rulings: Vec::new(),
+        begins_sequel: false,
     }
 }
 

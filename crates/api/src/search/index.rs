@@ -77,6 +77,8 @@ pub(super) struct View {
     pub losses: Losses,
     /// `None` while the shard has no rulings.
     pub docket: Option<Docket>,
+    /// Only a question's view has any.
+    pub parts: super::parts::Parts,
 }
 
 struct ShardIndex {
@@ -205,7 +207,8 @@ impl ShardIndex {
         self.bytes.drafted.fetch_add(drafted, Relaxed);
         self.bytes.drafted.fetch_sub(std::mem::replace(&mut self.counted, drafted), Relaxed);
         let (draft, runs) = (self.draft.clone(), self.runs.clone());
-        let view = View { segments: segments.values().cloned().collect(), draft, runs, horizon, losses, docket };
+        let (all, parts) = (segments.values().cloned().collect(), <_>::default());
+        let view = View { segments: all, draft, runs, horizon, losses, docket, parts };
         self.segments = Some(segments);
         result.map(|()| view)
     }

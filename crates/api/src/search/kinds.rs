@@ -60,7 +60,7 @@ async fn count(api: &Api, bounds: &Bounds, terms: &Terms, limit: usize) -> Resul
     let examples: Vec<_> = largest.iter().map(|(_, tally)| tally.newest.key.trace).collect();
     let described =
         stream::iter(largest.into_iter().zip(reader.revisions(&examples).await)).map(|((kind, tally), all)| {
-            let seal = all.ok().and_then(|all| Some(all.get(tally.newest.revision as usize - 1)?.seal));
+            let seal = all.ok().and_then(|all| Some(all[tally.newest.and_later(&all)?.start].seal));
             api.scheduler.read(describe(&reader, &timeline, kind, tally, seal))
         });
     let mut kinds = Vec::new();

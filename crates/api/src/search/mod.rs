@@ -16,6 +16,7 @@ mod indexer;
 mod kinds;
 pub(crate) mod matching;
 mod outdated;
+mod parts;
 mod ruled;
 mod run;
 mod scheduler;
@@ -376,7 +377,8 @@ async fn confirm(
     revisions: Vec<Revision>,
     through: u64,
 ) -> Result<Examined<Opened>, Unavailable> {
-    if revisions.iter().take_while(|revision| revision.seal.position <= through).count() > candidate.revision as usize {
+    let next = candidate.and_later(&revisions).and_then(|places| revisions[places].get(1));
+    if next.is_some_and(|next| next.seal.position <= through) {
         return Ok(Examined::Differs);
     }
     examine(reader, terms, wanted, candidate, revisions).await
@@ -390,14 +392,10 @@ async fn examine(
     candidate: Candidate,
     revisions: Vec<Revision>,
 ) -> Result<Examined<Opened>, Unavailable> {
-    // A trace that expired and was stored again has the old row's revision number, but not its position.
-    let (trace, number) = (candidate.key.trace, candidate.revision as usize);
-    let has_it = |all: &[Revision]| all.get(number - 1).is_some_and(|it| it.seal.position == candidate.position);
-    if !has_it(&revisions) {
-        return Ok(Examined::Differs);
-    }
+    let (trace, has_it) = (candidate.key.trace, |all: &[Revision]| candidate.and_later(all).is_some());
+    let Some(places) = candidate.and_later(&revisions) else { return Ok(Examined::Differs) };
     let read = async {
-        let number = Revision::count(&revisions[..number]);
+        let number = Revision::count(&revisions[..=places.start]);
         let opened = reader.open(trace, revisions, number).await?;
         let has_verdict = wanted.admit(&opened.outline);
         Ok(if has_verdict && conditions::are_met_by(terms, &opened).await? {

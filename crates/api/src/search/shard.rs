@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Order;
 use super::index::{Index, View, failed};
+use super::parts::{Parts, Stopped, Visitor};
 use super::ruled::Admitted;
 use super::scheduler::{Allowance, Scheduler};
 use super::segment::{Commits, Row, Segment};
@@ -175,11 +176,16 @@ impl Index {
         let mut rebuilds = 0;
         loop {
             let view = tokio::time::timeout(CATCH_UP_LIMIT, self.view(shard)).await;
-            let view = view.map_err(|_| Unavailable("the search index is still catching up".into()))??;
+            let mut view = view.map_err(|_| Unavailable("the search index is still catching up".into()))??;
+            if let Some(moved) = self.store.moved() {
+                view.parts = Parts::of(moved.shelf(shard).await?);
+                // The shelf has brought its decrees.
+                view.docket = Some(self.store.docket(shard)?).filter(|docket| docket.last_position() > 0);
+            }
             let scan = scan.clone();
-            let Unreadable(segment, error) = match blocking(move || scan(&view)).await {
-                Ok(answer) => return Ok(answer),
-                Err(unreadable) => unreadable,
+            let Unreadable(segment, error) = match blocking(move || (scan(&view), view.parts.failure.take())).await {
+                (Ok(answer), failure) => return failure.map_or(Ok(answer), Err),
+                (Err(unreadable), _) => unreadable,
             };
             self.discard(shard, &segment).await;
             rebuilds += 1;
@@ -202,6 +208,7 @@ struct Best<'a> {
     view: &'a View,
     seek: &'a Seek,
     order: Order,
+    allowance: &'a Allowance,
     heap: BinaryHeap<Reverse<Candidate>>,
     /// The greatest key that was pushed out.
     dropped: Option<Key>,
@@ -221,12 +228,35 @@ impl Best<'_> {
             && (self.seek.through.is_none_or(|through| row.position <= through)
                 || self.seek.takes_later_traces && row.revision == 1)
             && !self.view.is_void(&row)
+            && !self.view.parts.replaces(&row)
         {
             self.heap.push(Reverse(candidate));
             if self.heap.len() > self.seek.limit {
                 self.dropped = self.heap.pop().map(|Reverse(least)| least.key).max(self.dropped);
             }
         }
+    }
+}
+
+impl Visitor for Best<'_> {
+    fn patience(&self, newest_unix_ns: u64) -> Option<Instant> {
+        let by_time = |key: Option<Key>| key.filter(|_| self.order == Order::Newest).map(|key| key.unix_ns);
+        let is_outranked = by_time(self.dropped).is_some_and(|dropped| newest_unix_ns < dropped);
+        // Until the scan has passed the ceiling it has nothing to show, and so it may use all the time.
+        let has_passed = by_time(self.seek.below).is_none_or(|ceiling| newest_unix_ns.saturating_add(1) < ceiling);
+        (!is_outranked).then_some(if has_passed { self.allowance.scan_until } else { self.allowance.deadline })
+    }
+
+    fn visit(&mut self, rows: &[Row], _: u32) {
+        rows.iter().for_each(|&row| self.offer(row, all_of(self.seek.hashes.len())));
+    }
+}
+
+impl Seek {
+    /// The floor of a scan that has left out the traces that are listed up to this time.
+    fn floor_above(&self, unix_ns: u64) -> Key {
+        let reached = Key { unix_ns: unix_ns.saturating_add(1), trace: TraceId::default() };
+        self.below.map_or(reached, |below| below.min(reached))
     }
 }
 
@@ -252,7 +282,7 @@ impl View {
     }
 
     fn seek(&self, seek: &Seek, order: Order, allowance: &Allowance) -> Result<Candidates, Unreadable> {
-        let mut best = Best { view: self, seek, order, heap: BinaryHeap::new(), dropped: None };
+        let mut best = Best { view: self, seek, order, allowance, heap: BinaryHeap::new(), dropped: None };
         self.draft.scan(&seek.hashes, |row, met| best.offer(row, met));
 
         let ceiling = seek.below.filter(|_| order == Order::Newest).map_or(u64::MAX, |below| below.unix_ns);
@@ -260,20 +290,13 @@ impl View {
         let mut segments: Vec<_> =
             segments.filter_map(|segment| Some((segment.newest_up_to(ceiling)?, segment))).collect();
         segments.sort_unstable_by_key(|&(newest, _)| Reverse(newest));
-        let (mut buffers, mut unscanned, mut scanned_back_to_unix_ns) = (Default::default(), None, None);
+        let (mut buffers, mut unscanned) = (Default::default(), None);
         let conditions = [seek.hashes.clone(), self.unruled(&seek.bounds).hashes()].concat();
         let mut skipper = Skipper::new(&self.runs, &conditions, allowance);
         for (newest, segment) in segments {
-            // Until the scan has passed the ceiling it has nothing to show, and so it may use all the time.
-            let stop = if newest.saturating_add(1) < ceiling { allowance.scan_until } else { allowance.deadline };
-            if order == Order::Newest && best.dropped.is_some_and(|dropped| newest < dropped.unix_ns) {
-                break;
-            } else if order == Order::Longest && Instant::now() > stop {
-                scanned_back_to_unix_ns = Some(newest.saturating_add(1));
-                break;
-            } else if Instant::now() > stop {
-                let reached = Key { unix_ns: newest.saturating_add(1), trace: TraceId::default() };
-                unscanned = Some(seek.below.map_or(reached, |below| below.min(reached)));
+            let Some(stop) = best.patience(newest) else { break };
+            if Instant::now() > stop {
+                unscanned = Some(newest);
                 break;
             } else if skipper.skips(segment) {
                 continue;
@@ -281,6 +304,18 @@ impl View {
             let scanned = allowance.scan(|| segment.scan(&seek.hashes, &mut buffers, |row, met| best.offer(row, met)));
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }
+        let scanned = self.parts.scan((&seek.bounds, ceiling), (&conditions, conditions.len()), &mut best);
+        if let Err(Stopped { newest_unix_ns, error }) = scanned {
+            unscanned = unscanned.max(Some(newest_unix_ns));
+            // The newer traces come first. The question that can get no further then says why.
+            if order == Order::Newest && Some(seek.floor_above(newest_unix_ns)) == seek.below {
+                self.parts.failure.set(error.into()).ok();
+            }
+        }
+        let (unscanned, scanned_back_to_unix_ns) = match order {
+            Order::Newest => (unscanned.map(|newest| seek.floor_above(newest)), None),
+            Order::Longest => (None, unscanned.map(|newest| newest.saturating_add(1))),
+        };
         // Revisions of one trace share a key, and a key's latest revisions are the ones kept. Only one that was
         // pushed out entirely lies below the floor.
         let mut found: Vec<Candidate> = best.heap.into_iter().map(|Reverse(candidate)| candidate).collect();

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::index::View;
+use super::parts::Counting;
 use super::ruled::Admitted;
 use super::scheduler::Allowance;
 use super::segment::Row;
@@ -175,8 +176,9 @@ impl View {
         // A revision's segment is listed under the terms of the earlier ones too, so skipping never hides that a counted
         // revision was replaced. That is not so of outlines, and the bounds therefore skip nothing.
         let mut skipper = Skipper::new(&self.runs, &needed, allowance);
-        let (needed, has_no_terms) = (all_of(needed.len()), terms.is_empty());
+        let (conditions, needed, has_no_terms) = (needed.len(), all_of(needed.len()), terms.is_empty());
         let times = self.overlapping(bounds).map(|segment| segment.table.times.clone()).chain(self.draft.times());
+        let times = times.chain(self.parts.times(bounds));
         let within_bounds =
             |unix_ns: u64| unix_ns.max(*bounds.active_unix_ns.start()).min(*bounds.active_unix_ns.end());
         let range_unix_ns =
@@ -185,14 +187,8 @@ impl View {
 
         let mut tallies = Tallies { range_unix_ns, maybe_lost: self.may_have_lost(bounds), ..Tallies::default() };
         let (mut superseded, mut held, mut unread) = (HashSet::default(), Vec::new(), Tallies::default());
-        // Rows come latest commit first, so a revision is met before the one that it replaces.
-        let mut count = |row: Row, met: u32| {
-            if self.is_void(&row) {
-                return;
-            }
-            let is_superseded =
-                if row.revision > 1 { !superseded.insert(row.trace) } else { superseded.remove(&row.trace) };
-            if is_superseded || met & needed != needed || row.oldest_position <= self.horizon {
+        let mut count_latest = |row: Row, met: u32| {
+            if met & needed != needed || row.oldest_position <= self.horizon || self.parts.replaces(&row) {
                 return;
             }
             let admitted = self.admits(bounds, &row);
@@ -207,6 +203,17 @@ impl View {
                 unread.add(&row, &timeline);
             }
         };
+        // Rows come latest commit first, so a revision is met before the one that it replaces.
+        let mut count = |row: Row, met: u32| {
+            if self.is_void(&row) {
+                return;
+            }
+            let is_superseded =
+                if row.revision > 1 { !superseded.insert(row.trace) } else { superseded.remove(&row.trace) };
+            if !is_superseded {
+                count_latest(row, met);
+            }
+        };
         self.draft.scan(&hashes, &mut count);
         let (mut buffers, mut segments) = (Default::default(), self.overlapping(bounds).rev());
         while Instant::now() < allowance.scan_until
@@ -218,7 +225,10 @@ impl View {
             let scanned = allowance.scan(|| segment.scan(&hashes, &mut buffers, &mut count));
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }
-        tallies.searched_back_to_unix_ns = segments.map(|segment| segment.table.times.end().saturating_add(1)).max();
+        let counting = &mut Counting(allowance.scan_until, count_latest);
+        let stopped = self.parts.scan((bounds, u64::MAX), (&hashes, conditions), counting).err();
+        let unscanned = segments.map(|segment| *segment.table.times.end()).chain(stopped.map(|it| it.newest_unix_ns));
+        tallies.searched_back_to_unix_ns = unscanned.max().map(|unix_ns| unix_ns.saturating_add(1));
         Ok(Census { tallies, timeline, held, unread, wanted: bounds.judgement(), allowance: allowance.clone() })
     }
 }

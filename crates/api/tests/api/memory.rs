@@ -152,6 +152,7 @@ impl State {
                         seal,
                         is_unconfirmed: false,
                         may_have_lost_next: false,
+                        begins_sequel: false,
                         earlier_loss_unix_us: None,
                         sealer: entry.attempt.sealer,
                         filing: entry.filing,

@@ -25,6 +25,7 @@ use super::decrees::{self, Decrees};
 use super::recent::{Recent, Unsaved};
 use crate::fleet::Filed;
 use crate::raft::LogId;
+use crate::replica::bucket::Moves;
 use crate::shard::{Catalog, Horizon, Key, Placed, is_forgotten};
 
 /// Longer than every trace's key, and after them all. Only the keys of decrees follow, which begin with it.
@@ -53,6 +54,7 @@ pub struct Saving {
     refusals: Arc<HashMap<TraceId, (u64, Filed)>>,
     decrees: Arc<HashMap<u64, Arc<Entered>>>,
     void: BTreeSet<u64>,
+    moves: Moves,
 }
 
 pub struct Index {
@@ -71,6 +73,8 @@ pub struct Index {
     _archive: Arc<Decrees>,
     /// The positions of the packs that count as never written. They are saved after the [`Progress`].
     void: RwLock<BTreeSet<u64>>,
+    /// They are saved last.
+    pub moves: RwLock<Moves>,
 }
 
 impl Index {
@@ -87,7 +91,7 @@ impl Index {
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         let archive = Arc::new(Decrees(tree.clone()));
         let docket = Docket::on(Arc::<Decrees>::downgrade(&archive), archive.last_position()?);
-        let (progress, void, refusals_end): (Progress, BTreeSet<u64>, Option<u64>) =
+        let (progress, void, refusals_end, moves): (Progress, BTreeSet<u64>, Option<u64>, Moves) =
             decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
         Ok((
             Self {
@@ -102,6 +106,7 @@ impl Index {
                 docket,
                 _archive: archive,
                 void: void.into(),
+                moves: moves.into(),
             },
             progress,
         ))
@@ -190,6 +195,7 @@ impl Index {
             refusals: self.refusals.begin_save(),
             decrees: self.decrees.begin_save(),
             void: self.void.read().clone(),
+            moves: self.moves.read().clone(),
         }
     }
 
@@ -211,7 +217,7 @@ impl Index {
         Ok(())
     }
 
-    fn write(&self, Saving { placed, refusals, decrees, void }: Saving, progress: Progress) -> io::Result<()> {
+    fn write(&self, Saving { placed, refusals, decrees, void, moves }: Saving, progress: Progress) -> io::Result<()> {
         self.forget.advance(progress.horizon);
         let mut value = [0; 144];
         let keys = placed.iter().map(|(key, placed)| {
@@ -219,8 +225,10 @@ impl Index {
         });
         let refusals = refusals.iter().map(|(trace, filed)| (trace.0[..].into(), crate::encode(filed).into()));
         let (last_decree, decrees) = (decrees.keys().max(), decrees::items(decrees.values().map(Arc::as_ref)));
-        let last =
-            (PROGRESS_KEY.into(), crate::encode(&(progress, void, Some(self.refusals_end.load(Relaxed)))).into());
+        let last = (
+            PROGRESS_KEY.into(),
+            crate::encode(&(progress, void, Some(self.refusals_end.load(Relaxed)), moves)).into(),
+        );
         let mut sorted: Vec<(Slice, Slice)> = keys.chain(refusals).chain([last]).chain(decrees).collect();
         sorted.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
         let mut table = self.tree.ingestion().map_err(damage)?;

@@ -155,6 +155,15 @@ impl Context {
                 replica.barrier().await?;
                 plain(replica.fleet.lock().fleet.certificates())
             }
+            Inner::Wholes((shard, traces, applied)) => {
+                plain(Box::pin(self.replica(shard)?.wholes(traces, applied)).await?)
+            }
+            Inner::MovedBlock((shard, part, block)) => {
+                // Another replica would get the same from the bucket, so its failure is an answer.
+                let block = Box::pin(self.replica(shard)?.moved_block(part, block)).await?;
+                Ok(Message::answer(block.as_ref().map(drop), block.clone()))
+            }
+            Inner::UnmovedSince(shard) => plain(Box::pin(self.replica(shard)?.unmoved_since()).await?),
             Inner::Votes => plain(self.votes()),
             Inner::Absences { shard, traces, current } => plain(self.absences_here(shard, traces, current).await?),
             Inner::Barrier(group) => plain(self.replica(group)?.barrier().await?.index),

@@ -183,6 +183,13 @@ impl Context {
         Agreement { expired_before_us: agreement.expired_before_us.min(earliest_us), ..agreement }
     }
 
+    /// As [`Agreement::expired_before_us`], for a retention that is no longer than the agreed one.
+    pub(super) fn expired_before_us(&self, agreement: Agreement, retention: Duration) -> u64 {
+        let by_clock =
+            agreement.expired_before_us.saturating_add(micros(agreement.retention.saturating_sub(retention)));
+        by_clock.min(self.time.lock().past.earliest_within(self.wall_clock.steady_us(), retention).unwrap_or(0))
+    }
+
     /// For this node's status.
     pub(super) fn past(&self) -> Past {
         self.time.lock().past.shifted(-self.wall_clock.steady_us())

@@ -63,6 +63,9 @@ pub struct Context {
     pub rebuild_after: Duration,
     /// This node forwards the shards that it leads.
     pub forwards: bool,
+    pub bucket: Option<super::bucket::NodeBucket>,
+    /// One of this node's replicas has traces in a bucket, whether or not the node was given it.
+    pub has_moved: std::sync::atomic::AtomicBool,
     max_disk: u64,
     pub started: Instant,
     /// The node has been told to stop. It takes part until `stopping`.
@@ -126,6 +129,8 @@ impl Context {
             time: TimeMemory::load(&config.data_dir, &config.wall_clock).into(),
             rebuild_after: config.rebuild_after,
             forwards: config.api.forward_to.is_some(),
+            bucket: config.bucket.as_ref().map(|bucket| super::bucket::NodeBucket::new(bucket, &node.metrics)),
+            has_moved: <_>::default(),
             max_disk: config.max_disk.unwrap_or(u64::MAX),
             started: Instant::now(),
             parting: CancellationToken::new(),
@@ -272,6 +277,7 @@ impl Context {
             unix_us: self.wall_clock.unix_us(),
             retention: self.retention(),
             given_retention: self.given_retention,
+            class_retention: self.bucket.as_ref().map(|bucket| bucket.class_retention.clone()).unwrap_or_default(),
             is_parting: self.parting.is_cancelled(),
             past: self.past(),
             is_stopping: self.stopping.is_cancelled(),

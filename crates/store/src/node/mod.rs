@@ -3,6 +3,7 @@
 mod absence;
 mod answer;
 mod audit;
+mod bucket;
 mod certificates;
 mod clock;
 mod context;
@@ -36,6 +37,7 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use backtrail_api::Api;
 use backtrail_node::{Listener, Node, Role, throttled};
+pub use bucket::BucketConfig;
 pub use clock::{TimeMemory, WallClock, boot_id};
 pub use context::Context;
 pub use folder::{Owner, bootstrap, bootstrap_in_zones, founding_layout, group_dir};
@@ -59,6 +61,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         config.listen
     );
     let address = config.advertise.clone().unwrap_or_else(|| listener.address().to_string());
+    ensure!(config.bucket.is_none() || config.api.forward_to.is_none(), "a store with a bucket cannot forward");
     config.peers.iter().chain([&address]).try_for_each(|peer| node.security.check_dialable(peer))?;
     let lock = folder::lock(&config.data_dir)?;
     let saved = Owner::load(&config.data_dir)?;

@@ -243,6 +243,11 @@ impl Store for Context {
         join_all(Vec::from_iter(reading)).await
     }
 
+    fn moved(&self) -> Option<&dyn backtrail_api::MovedTraces> {
+        let may_move = self.bucket.is_some() && self.view.cluster_version() >= backtrail_archive::FIRST_VERSION;
+        (may_move || self.has_moved.load(std::sync::atomic::Ordering::Relaxed)).then_some(self)
+    }
+
     fn disk_bytes(&self) -> (u64, u64) {
         let disk = self.disk();
         (disk.used, disk.capacity)

@@ -19,7 +19,7 @@ use crate::beat::{self, BEAT};
 use crate::blocking;
 use crate::disk::log::Base;
 use crate::placement::max_body_age;
-use crate::raft::{Command, LogId, Note, node_id};
+use crate::raft::{Command, Leader, LogId, Note, node_id};
 use crate::shard::Horizon;
 
 /// Each new horizon takes a page of the log, so the leader looks for one only every `retention / STEPS`, or every
@@ -112,7 +112,7 @@ impl Replica {
         self.command_at(note, pack, self.agreement()?.unix_us)
     }
 
-    fn command_at(&self, note: &Note, pack: Bytes, unix_us: u64) -> Result<Command, Unavailable> {
+    pub(super) fn command_at(&self, note: &Note, pack: Bytes, unix_us: u64) -> Result<Command, Unavailable> {
         let command = Command::in_version(self.context.view.cluster_version(), note, pack, unix_us);
         command.ok_or_else(|| self.problem("cannot store that until the cluster version is raised"))
     }
@@ -132,7 +132,12 @@ impl Replica {
     /// A follower with a full disk takes no entries, and has to delete before it can. The leader's status tells it what
     /// is committed. `None` if there is no leader.
     fn follow_leaders_horizon(&self) -> Option<()> {
-        self.follow_horizon(self.context.view.leader(self.group)?.fresh()?.replica(self.group)?.horizon);
+        let status = self.context.view.leader(self.group)?.fresh()?;
+        let leader = status.replica(self.group)?;
+        if leader.horizon.position > self.index.as_ref()?.moves.read().hiding(self.horizon()).position {
+            self.shelving.note_followed(leader.applied.unwrap_or(0));
+        }
+        self.follow_horizon(leader.horizon);
         Some(())
     }
 
@@ -143,7 +148,10 @@ impl Replica {
 
     pub(super) fn shard_base(&self, last: Option<LogId>) -> Base {
         let membership = last.map(|id| self.log.membership_at(id.index)).unwrap_or_default();
-        Base { last, membership, state: crate::encode(&self.horizon()).into() }
+        let mut state = crate::encode(&self.horizon());
+        let moved = self.index.as_ref().zip(last).and_then(|(index, last)| index.moves.read().as_of(last.index));
+        state.extend(moved.iter().flat_map(crate::encode));
+        Base { last, membership, state: state.into() }
     }
 
     /// Deletes a shard's expired segments while its disk is too full for Raft to run. If that leaves the shard without a
@@ -211,6 +219,10 @@ impl Replica {
         }
         *examined = Instant::now();
         let Some(horizon) = self.next_horizon(agreement).await else { return Ok(()) };
+        self.commit_horizon(leader, horizon).await
+    }
+
+    pub(super) async fn commit_horizon(&self, leader: Leader, horizon: Horizon) -> Result<(), Unavailable> {
         // The entry has no date, so it never calls for another.
         let command = self.command_at(&Note::Expire(horizon), Bytes::new(), 0)?;
         let committing = tokio::time::timeout(COMMIT_PATIENCE, self.propose_as(leader, command));
@@ -219,12 +231,15 @@ impl Replica {
 
     /// A later horizon, if some entry has become old enough.
     async fn next_horizon(self: &Arc<Self>, agreement: Agreement) -> Option<Horizon> {
-        let Agreement { unix_us, expired_before_us, retention, .. } = agreement;
+        let Agreement { unix_us, expired_before_us, .. } = agreement;
         let (replica, after) = (self.clone(), self.horizon().position);
         let position = blocking(move || replica.log.last_older(after, expired_before_us, unix_us)).await?;
-        let forget_before_us = expired_before_us.saturating_sub(micros(retention.max(REMEMBER_EXPIRED)));
-        Some(Horizon { position, forget_before_us })
+        Some(horizon_at(position, agreement))
     }
+}
+
+pub(super) fn horizon_at(position: u64, Agreement { expired_before_us, retention, .. }: Agreement) -> Horizon {
+    Horizon { position, forget_before_us: expired_before_us.saturating_sub(micros(retention.max(REMEMBER_EXPIRED))) }
 }
 
 #[test]

@@ -65,6 +65,7 @@ pub async fn keep(context: Arc<Context>, group: Group, stop: CancellationToken) 
                 throttled!(error, group, error = format!("{error:#}"), "a replica failed, and starts again");
                 End::Reopen
             }),
+            end = replica.keep_shelf() => end,
             () = replica.tidy(&disk_work) => End::Reindex,
             () = replica.index_damaged.cancelled() => End::Reindex,
             base = replica.damage.superseding_base() => End::Skip(base),
@@ -139,6 +140,7 @@ impl Replica {
             end = steering => end,
             end = self.expire() => end,
             end = self.keep_expired() => end,
+            end = self.keep_moving() => end,
         }
     }
 

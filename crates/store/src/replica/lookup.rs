@@ -14,9 +14,9 @@ use crate::disk::index::{self, Index};
 use crate::shard::{self, Catalog, History, Horizon, Key};
 
 /// What a batch of lookups shares.
-struct Lookup<'a> {
+pub(super) struct Lookup<'a> {
     replica: &'a Replica,
-    index: &'a Index,
+    pub index: &'a Index,
     horizon: Horizon,
     /// See [`Replica::refoundings`].
     refoundings: Vec<u64>,
@@ -37,10 +37,17 @@ impl Lookup<'_> {
         let entries = index.void_after(horizon.position).into_iter().chain([replica.lost.load(Relaxed)]);
         let earlier = entries.filter(|position| (horizon.position + 1..end).contains(position));
         let loss = earlier.chain(self.refoundings.iter().copied().filter(|&position| position < end)).max()?;
-        let known = replica.loss_dates.lock().get(&loss).copied();
+        let known = replica.loss_dates.lock().get(&loss).copied().or_else(|| replica.moved_refoundings().remove(&loss));
         let date = known.or_else(|| replica.log.first_date(loss + 1..end)).unwrap_or(seal.committed_unix_us);
         replica.loss_dates.lock().insert(loss, date);
         Some(date)
+    }
+
+    /// For the last seal of a trace that has moved. Any void entry may have been a sequel, since nothing moves past one.
+    pub fn note_losses_of_moved(&self, last: &mut Revision) {
+        last.may_have_lost_next = Some(last.seal.position) < self.refoundings.last().copied()
+            || !self.index.void_after(self.horizon.position).is_empty();
+        last.earlier_loss_unix_us = self.loss_before(last);
     }
 
     /// Until a lost pack expires, a trace that the index lacks, or lacks a chunk of, may have been in it. So may a
@@ -113,7 +120,9 @@ impl Replica {
     }
 
     fn read_index<T>(&self, read: impl FnOnce(&Index, Horizon) -> io::Result<T>) -> Result<T, Unavailable> {
-        read(self.index.as_ref().ok_or_else(|| self.problem("holds no traces"))?, self.horizon()).map_err(|error| {
+        let index = self.index.as_ref().ok_or_else(|| self.problem("holds no traces"))?;
+        let horizon = index.moves.read().hiding(self.horizon());
+        read(index, horizon).map_err(|error| {
             if !index::is_damage(&error) {
                 return self.problem(format!("cannot read its index: {error}"));
             }
@@ -128,11 +137,15 @@ impl Replica {
         // A refounding's second entry has its date. A lost entry has none, so that of the next stands for it.
         let undated = self.refoundings().into_iter().chain(Some(self.lost.load(Relaxed)).filter(|&at| at > horizon));
         let last = undated.map(|position| position + 1).chain(void.last().copied()).max();
-        Losses { until_unix_us: last.map(|position| self.log.date_bound(position)), void }
+        let moved = self.moved_refoundings();
+        let date = |position: u64| {
+            moved.get(&position.wrapping_sub(1)).copied().unwrap_or_else(|| self.log.date_bound(position))
+        };
+        Losses { until_unix_us: last.map(date), void }
     }
 
     /// By what this replica has applied, which may not be all that is committed. It fails if the disk hangs.
-    async fn look_up<T: Send + 'static>(
+    pub(super) async fn look_up<T: Send + 'static>(
         self: &Arc<Self>,
         read: impl FnOnce(Lookup) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Unavailable> {
@@ -163,9 +176,12 @@ impl Replica {
 
     /// Why each trace has no revision.
     pub async fn absences(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<Absence>, Unavailable> {
-        let absences: Option<_> =
-            self.look_up(|lookup| traces.into_iter().map(|it| lookup.absence(it)).collect()).await?;
-        absences.ok_or_else(|| self.problem("has lost a log entry that may have held the trace"))
+        let asked = traces.clone();
+        let absences: Option<Vec<_>> =
+            self.look_up(|lookup| asked.into_iter().map(|it| lookup.absence(it)).collect()).await?;
+        let mut absences = absences.ok_or_else(|| self.problem("has lost a log entry that may have held the trace"))?;
+        self.add_moved_refusals(&traces, &mut absences).await?;
+        Ok(absences)
     }
 
     /// Fails unless each pack's own directory lists each part under its trace's ID, since a block does not say whose it

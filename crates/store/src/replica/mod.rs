@@ -1,5 +1,6 @@
 //! One node's replica of one group: its log, what it has applied, and its Raft instance once it may have one.
 
+pub mod bucket;
 mod endorsement;
 mod expired;
 mod expiry;
@@ -65,6 +66,7 @@ pub struct Replica {
     pub forwarded: AtomicU64,
     unforwarded: unforwarded::Unforwarded,
     expiring: expiry::Expiring,
+    shelving: bucket::Shelving,
     /// The bytes of pack heads applied since the index was last saved, which a restart would read again.
     unsaved_bytes: AtomicU64,
     /// The saved index has the entries before this position. After a failed save it is the greatest number, since a
@@ -222,6 +224,7 @@ impl Replica {
             Note::Body => self.expiring.may_hold_body(position),
             Note::Forwarded(position) => self.note_forwarded(position),
             Note::Expire(horizon) => self.expiring.advance(horizon),
+            Note::Moved(moved) => self.apply_move(position, moved),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
             Note::RemoveHost(host) => self.fleet.lock().fleet.remove_host(host, command.unix_us / 1000),
             Note::Declare(declaration) => self.fleet.lock().fleet.declare(declaration, command.unix_us / 1000),
@@ -269,7 +272,12 @@ impl Replica {
         let _applying = self.applying.lock();
         self.log.set_committed(last);
         if !state.is_empty() && self.index.is_some() {
-            self.follow_horizon(postcard::from_bytes(state).map_err(io::Error::other)?);
+            let (horizon, rest) = postcard::take_from_bytes(state).map_err(io::Error::other)?;
+            self.follow_horizon(horizon);
+            if !rest.is_empty() {
+                let (position, moved) = postcard::from_bytes(rest).map_err(io::Error::other)?;
+                self.apply_move(position, moved);
+            }
         } else if !state.is_empty() {
             let (state, reigns) = FleetState::decode(state)?;
             *self.reigns.lock() = reigns;

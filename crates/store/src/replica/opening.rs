@@ -202,6 +202,7 @@ impl Replica {
             forwarded: progress.forwarded.into(),
             unforwarded: <_>::default(),
             expiring: <_>::default(),
+            shelving: <_>::default(),
             unsaved_bytes: <_>::default(),
             saved_next: progress.next.into(),
             indexed_from: progress.next,

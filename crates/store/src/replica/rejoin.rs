@@ -267,7 +267,9 @@ impl Replica {
     /// In order, the positions at which the group was founded anew, unless traces that it lost then would have expired by now.
     pub(super) fn refoundings(&self) -> Vec<u64> {
         let foundings = self.log.leaders().into_iter().filter(|id| Generation::is_refounding(id.leader_id.term));
-        foundings.map(|id| id.index).filter(|&position| position >= self.horizon().position).collect()
+        let moved = self.moved_refoundings().into_keys();
+        let in_log = foundings.map(|id| id.index).filter(|&position| position >= self.horizon().position);
+        std::collections::BTreeSet::from_iter(moved.chain(in_log)).into_iter().collect()
     }
 
     fn is_placed_alone(&self) -> bool {

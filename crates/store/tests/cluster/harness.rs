@@ -101,6 +101,7 @@ impl Cluster {
             threads: None,
             vmclock: self.dir.path().join(format!("vmclock-{node}")),
             wall_clock: Default::default(),
+            bucket: None,
             api: Default::default(),
         };
         (self.settings)(&mut config);

@@ -2,6 +2,7 @@
 
 mod absences;
 mod backup;
+mod bucket;
 mod clocks;
 mod damage;
 mod damaged_backups;

@@ -99,7 +99,7 @@ async fn chunks_stay_in_their_own_shard_beside_a_slow_node() {
 ///
 /// Bytes would not show that. A seal that is placed apart takes two commits, so it loses to a rival that went home, and
 /// on a busy machine another node may lag too, which sends bodies to node 0.
-async fn store_apart(cluster: &Cluster, writer: &mut Writer) -> usize {
+pub async fn store_apart(cluster: &Cluster, writer: &mut Writer) -> usize {
     let shard = cluster.places().await.iter().position(|nodes| !nodes.contains(&cluster.address(0).into())).unwrap();
     let series = format!("placed_traces_total{{shard=\"{shard}\"}}");
     let placed = async || cluster.total(&series).await;

@@ -1,0 +1,152 @@
+//! Traces that have moved to the bucket.
+//!
+//! A trace moves whole. A later seal of its ID begins a *sequel*, which the log takes for a new trace. Each of these is one *stay*
+//! in the log. Readers number a sequel's revisions after the moved ones, and join their spans and evidence.
+
+mod repack;
+mod sequel;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use backtrail_archive::{Card, Entry, Sealed, Shelf};
+use backtrail_model::TraceId;
+use backtrail_pack::{Extent, Location, Verdict};
+use bytes::Bytes;
+use futures::future::join_all;
+
+use crate::{Glance, Revision, Store, Stored, Unavailable};
+
+/// For one trace: all its revisions if it has a moved stay, and otherwise none.
+pub type Whole = Result<Vec<Revision>, Unavailable>;
+
+/// What the API needs of a store node that has a bucket. Its [`Store`] shows only the stays that are in the log.
+#[async_trait]
+pub trait MovedTraces: Send + Sync {
+    /// From a replica that has applied this position, or with `None` from one that is known to be current.
+    async fn wholes(&self, shard: u32, traces: &[TraceId], applied: Option<u64>) -> Result<Vec<Whole>, Unavailable>;
+
+    /// A block of a part that passes [`backtrail_pack::is_intact`].
+    async fn block(&self, shard: u32, part: u32, block: Extent) -> Result<Bytes, Unavailable>;
+
+    /// The local replica's, as of all that it had applied when this was called.
+    async fn shelf(&self, shard: u32) -> Result<Arc<Shelf>, Unavailable>;
+}
+
+impl Stored {
+    /// A moved entry has no note. The note's offset holds its part's number.
+    fn in_part(part: u32, Entry { position, block, slot }: Entry) -> Self {
+        Self { position, location: Location { note: Extent { offset: part, len: 0 }, block, slot } }
+    }
+
+    /// The number of the part that it has moved to.
+    pub(crate) fn part(self) -> Option<u32> {
+        let Extent { offset, len } = self.location.note;
+        (len == 0 && offset > 0).then_some(offset)
+    }
+
+    pub(crate) async fn block(self, store: &dyn Store, shard: u32) -> Result<Bytes, Unavailable> {
+        match self.part().zip(store.moved()) {
+            Some((part, moved)) => moved.block(shard, part, self.location.block).await,
+            None => store.read(shard, self.position, self.location.block).await,
+        }
+    }
+}
+
+impl Revision {
+    /// The seals of a moved stay, without rulings.
+    pub fn of_card(part: u32, card: Card) -> Vec<Self> {
+        let revision = |Sealed { committed_unix_us, sealer, filing, outline, chunks, seal }| Self {
+            committed_unix_us,
+            complete: outline.verdict == Verdict::Complete,
+            chunks: chunks.into_iter().map(|chunk| Stored::in_part(part, chunk)).collect(),
+            seal: Stored::in_part(part, seal),
+            is_unconfirmed: false,
+            may_have_lost_next: false,
+            earlier_loss_unix_us: None,
+            sealer,
+            filing,
+            carried: Vec::new(),
+            rulings: Vec::new(),
+            begins_sequel: false,
+        };
+        card.seals.into_iter().map(revision).collect()
+    }
+
+    /// The places of each stay's revisions.
+    pub fn stays(revisions: &[Self]) -> impl Iterator<Item = Range<usize>> {
+        let mut end = 0;
+        revisions.chunk_by(|_, next| !next.begins_sequel).map(move |stay| {
+            end += stay.len();
+            end - stay.len()..end
+        })
+    }
+}
+
+/// Adds the moved stays to what the log has `found` for each trace.
+///
+/// The log is asked first, so a trace that moves between the two questions is not missed.
+pub(crate) async fn with_moved(
+    store: &dyn Store,
+    shard: u32,
+    traces: &[TraceId],
+    found: Vec<Result<Vec<Revision>, Unavailable>>,
+) -> Vec<Result<Vec<Revision>, Unavailable>> {
+    let Some(moved) = store.moved() else { return found };
+    let is_current = found.iter().all(|one| one.as_ref().is_ok_and(|all| !all.iter().any(|it| it.is_unconfirmed)));
+    if is_current && let Ok(wholes) = moved.wholes(shard, traces, None).await {
+        return found.into_iter().zip(wholes).map(|(found, whole)| or_else(whole, found)).collect();
+    }
+    // A sequel begins only after its trace has moved, so a replica that has its seals knows of every earlier stay.
+    let applied = found.iter().flatten().filter_map(|all| Some(all.last()?.seal.position)).max().unwrap_or(0);
+    let wholes = moved.wholes(shard, traces, Some(applied)).await;
+    let wholes = wholes.unwrap_or_else(|error| vec![Err(error); traces.len()]);
+    let unconfirmed = |(found, mut whole): (Whole, Whole)| {
+        whole.iter_mut().flatten().for_each(|revision| revision.is_unconfirmed = true);
+        let known = Some(or_else(whole, found)?).filter(|all| !all.is_empty());
+        known.ok_or_else(|| Unavailable(format!("no current replica of shard {shard} says what it has moved")))
+    };
+    found.into_iter().zip(wholes).map(unconfirmed).collect()
+}
+
+/// The same for revisions that must be the latest.
+pub(crate) async fn current(
+    store: &dyn Store,
+    shard: u32,
+    traces: &[TraceId],
+) -> Vec<Result<Vec<Revision>, Unavailable>> {
+    let asking = async {
+        let found = store.current_revisions(shard, traces).await?.into_iter().map(Ok);
+        let Some(moved) = store.moved() else { return Ok(found.collect()) };
+        Ok(found.zip(moved.wholes(shard, traces, None).await?).map(|(found, whole)| or_else(whole, found)).collect())
+    };
+    asking.await.unwrap_or_else(|problem: Unavailable| vec![Err(problem); traces.len()])
+}
+
+fn or_else(whole: Whole, in_log: Whole) -> Whole {
+    if whole.as_ref().is_ok_and(Vec::is_empty) { in_log } else { whole }
+}
+
+/// As [`Store::glance`], with the moved stays.
+pub(crate) async fn glance(store: &dyn Store, traces: &[TraceId]) -> Vec<Option<Glance>> {
+    let mut glances = store.glance(traces).await;
+    let Some(moved) = store.moved() else { return glances };
+    let mut by_shard = vec![Vec::new(); store.shards() as usize];
+    traces.iter().enumerate().for_each(|(place, trace)| by_shard[trace.shard(store.shards()) as usize].push(place));
+    let ask = async |(shard, places): (u32, Vec<usize>)| {
+        let wholes = moved.wholes(shard, &Vec::from_iter(places.iter().map(|&place| traces[place])), None).await;
+        (places, wholes.unwrap_or_default())
+    };
+    let asking = Vec::from_iter((0..).zip(by_shard).filter(|(_, places)| !places.is_empty()).map(ask));
+    for (places, wholes) in join_all(asking).await {
+        for (nth, place) in places.into_iter().enumerate() {
+            glances[place] = match wholes.get(nth) {
+                Some(Ok(none)) if none.is_empty() => glances[place],
+                Some(Ok(whole)) => Some(Glance::of(whole)),
+                Some(Err(_)) | None => None,
+            };
+        }
+    }
+    glances
+}

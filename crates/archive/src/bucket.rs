@@ -1,0 +1,204 @@
+//! Checked reads and writes of objects, each within a time limit.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use backtrail_model::{Category, Unavailable};
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+/// A request may take this long, and as much longer as its bytes take at [`LEAST_BYTES_PER_S`].
+const PATIENCE: Duration = Duration::from_secs(2);
+const LEAST_BYTES_PER_S: f64 = 4e6;
+const HOUR_US: u64 = 3_600_000_000;
+const CACHE_BYTES: u64 = 64 << 20;
+const USUAL_CACHED_BYTES: u64 = 32 << 10;
+
+/// The folder of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Prefix {
+    /// Stands for the cluster and the shard that wrote it. A restored cluster has another, and still reads what it inherits.
+    pub owner: u64,
+    /// Whose retention it has. With `None` it has the longest.
+    pub class: Option<Category>,
+    /// That of its upload, from 1970 by the store's agreed clock.
+    pub hour: u32,
+}
+
+impl Prefix {
+    pub fn at(owner: u64, unix_us: u64) -> Self {
+        Self { owner, class: None, hour: (unix_us / HOUR_US).try_into().unwrap_or(u32::MAX) }
+    }
+
+    pub(crate) fn folder_of(owner: u64, class: Option<Category>) -> String {
+        format!("{owner:016x}/{}", class.map_or("any", Category::name))
+    }
+
+    /// Whether all of its hour is before this time.
+    pub(crate) fn is_before(self, unix_us: u64) -> bool {
+        u64::from(self.hour) < unix_us / HOUR_US
+    }
+}
+
+/// An object. No name depends on a log position, since a group that is founded anew uses positions again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Name {
+    pub(crate) prefix: Prefix,
+    hash: [u8; 16],
+    pub len: u64,
+}
+
+impl Name {
+    fn of(prefix: Prefix, content: &[u8]) -> Self {
+        Self { prefix, hash: xxh3_128(content).to_be_bytes(), len: content.len() as u64 }
+    }
+
+    pub(crate) fn fits(self, content: &[u8]) -> bool {
+        self == Self::of(self.prefix, content)
+    }
+
+    pub(crate) fn file(self) -> String {
+        format!("{:032x}", u128::from_be_bytes(self.hash))
+    }
+
+    pub fn path(self) -> Path {
+        self.to_string().into()
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Prefix { owner, class, hour } = self.prefix;
+        write!(f, "{}/{hour}/{}", Prefix::folder_of(owner, class), self.file())
+    }
+}
+
+/// Some bytes of an object, and their checksum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Page {
+    offset: u32,
+    len: u32,
+    checksum: [u8; 8],
+}
+
+impl Page {
+    pub fn append(object: &mut Vec<u8>, content: &[u8]) -> Self {
+        let offset = object.len() as u32;
+        object.extend_from_slice(content);
+        Self { offset, len: content.len() as u32, checksum: xxh3_64(content).to_le_bytes() }
+    }
+
+    pub fn end(self) -> u64 {
+        u64::from(self.offset) + u64::from(self.len)
+    }
+
+    /// Its content, out of the object's bytes from `start` on.
+    fn within(self, start: u32, bytes: &Bytes) -> Option<Bytes> {
+        let content = bytes.get(self.offset.checked_sub(start)? as usize..)?.get(..self.len as usize)?;
+        (xxh3_64(content).to_le_bytes() == self.checksum).then(|| bytes.slice_ref(content))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("the bucket did not answer in time")]
+    Silent,
+    #[error("the bucket failed: {0}")]
+    Failed(String),
+    #[error("the bucket lacks the object {0}")]
+    Missing(Name),
+    #[error("the bucket's object {0} is damaged")]
+    Damaged(Name),
+    #[error("the bucket's object {0} is in a format that this node does not know")]
+    Unreadable(Name),
+}
+
+impl Error {
+    /// Whether the object is missing because it has been [swept](Bucket::sweep). An old backup can name such objects.
+    pub fn is_expiry(&self, expired_before_us: impl Fn(Option<Category>) -> u64) -> bool {
+        matches!(self, Self::Missing(Name { prefix, .. }) if prefix.is_before(expired_before_us(prefix.class)))
+    }
+}
+
+impl From<Error> for Unavailable {
+    fn from(error: Error) -> Self {
+        Self(error.to_string())
+    }
+}
+
+#[derive(Clone)]
+struct Len;
+
+impl<K> Weighter<K, Bytes> for Len {
+    fn weight(&self, _: &K, bytes: &Bytes) -> u64 {
+        128 + bytes.len() as u64
+    }
+}
+
+/// Clones share their cache.
+#[derive(Clone)]
+pub struct Bucket {
+    pub(crate) objects: Arc<dyn ObjectStore>,
+    /// By object, offset and length. It holds only bytes that have passed their check.
+    cache: Arc<Cache<(Name, u32, u64), Bytes, Len>>,
+}
+
+async fn within<T>(name: Name, len: u64, request: impl Future<Output = object_store::Result<T>>) -> Result<T, Error> {
+    let answer = timeout(PATIENCE + Duration::from_secs_f64(len as f64 / LEAST_BYTES_PER_S), request).await;
+    answer.map_err(|_| Error::Silent)?.map_err(|error| match error {
+        object_store::Error::NotFound { .. } => Error::Missing(name),
+        error => Error::Failed(error.to_string()),
+    })
+}
+
+impl Bucket {
+    pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
+        let cache = Cache::with_weighter((CACHE_BYTES / USUAL_CACHED_BYTES) as usize, CACHE_BYTES, Len);
+        Self { objects, cache: cache.into() }
+    }
+
+    /// Returns once the bucket has given the same bytes back.
+    pub async fn put(&self, prefix: Prefix, content: Bytes) -> Result<Name, Error> {
+        let name = Name::of(prefix, &content);
+        within(name, name.len, self.objects.put(&name.path(), content.into())).await?;
+        self.get(name).await.map(|_| name)
+    }
+
+    pub async fn get(&self, name: Name) -> Result<Bytes, Error> {
+        let content = within(name, name.len, async { self.objects.get(&name.path()).await?.bytes().await }).await?;
+        if name.fits(&content) { Ok(content) } else { Err(Error::Damaged(name)) }
+    }
+
+    /// Bytes of an object that pass `is_intact`.
+    pub(crate) async fn range(
+        &self,
+        name: Name,
+        (offset, len): (u32, u64),
+        is_intact: impl FnOnce(&Bytes) -> bool,
+    ) -> Result<Bytes, Error> {
+        let get = async {
+            let range = u64::from(offset)..u64::from(offset) + len;
+            let bytes = self.objects.get_range(&name.path(), range).await?;
+            // A slice could keep the whole object in the cache.
+            Ok(is_intact(&bytes).then(|| Bytes::copy_from_slice(&bytes)))
+        };
+        let load = async { within(name, len, get).await?.ok_or(Error::Damaged(name)) };
+        // Callers of the same range take turns if it fails, and none may wait for all the others.
+        within(name, len, async { Ok(self.cache.get_or_insert_async(&(name, offset, len), load).await) }).await?
+    }
+
+    /// Pages that adjoin, in one request.
+    pub(crate) async fn pages(&self, name: Name, pages: &[Page]) -> Result<Vec<Bytes>, Error> {
+        let Some((first, last)) = pages.first().zip(pages.last()) else { return Ok(Vec::new()) };
+        let split = |bytes: &Bytes| pages.iter().map(|page| page.within(first.offset, bytes)).collect::<Option<_>>();
+        let len = last.end().saturating_sub(first.offset.into());
+        split(&self.range(name, (first.offset, len), |bytes| split(bytes).is_some()).await?).ok_or(Error::Damaged(name))
+    }
+}

@@ -1,0 +1,126 @@
+//! A node's bucket. Only a shard's replicas read its objects, and other nodes ask them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use backtrail_api::{MovedTraces, Unavailable, Whole};
+use backtrail_archive::object_store::ObjectStore;
+use backtrail_archive::{Bucket, Shelf};
+use backtrail_model::{Category, TraceId};
+use backtrail_node::prometheus::IntCounter;
+use backtrail_pack::Extent;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+
+use super::Context;
+use super::store::PATIENCE;
+use crate::agreement::{Agreement, micros};
+use crate::protocol::{Inner, Request};
+use crate::raft::Group;
+use crate::rpc::Message;
+use crate::unavailable;
+
+/// Every node of a cluster must have the same bucket.
+///
+/// It takes old traces off the replicated disks. No flag sets it yet, and none should until the gaps that
+/// journal/moving-to-a-bucket.md lists are closed.
+#[derive(Clone, Debug)]
+pub struct BucketConfig {
+    pub objects: Arc<dyn ObjectStore>,
+    /// How long a trace stays in the log.
+    pub move_after: Duration,
+    /// The classes that are kept for less than the cluster's retention, once they have moved. A majority of the members decides.
+    pub class_retention: Vec<(Category, Duration)>,
+}
+
+pub struct NodeBucket {
+    pub bucket: Bucket,
+    pub move_after: Duration,
+    pub(super) class_retention: Vec<(Category, Duration)>,
+    pub moved_traces: IntCounter,
+}
+
+impl NodeBucket {
+    pub(super) fn new(config: &BucketConfig, metrics: &backtrail_node::Metrics) -> Self {
+        let moved_traces =
+            metrics.counter("moved_traces_total", "Traces that this node moved to the bucket as leader.");
+        Self {
+            bucket: Bucket::new(config.objects.clone()),
+            move_after: config.move_after,
+            class_retention: config.class_retention.clone(),
+            moved_traces,
+        }
+    }
+}
+
+impl Context {
+    /// For each class, the time before which its traces have expired.
+    pub fn expiry(&self, agreement: Agreement) -> impl Fn(Option<Category>) -> u64 + use<> {
+        let retention = self.class_retention(agreement);
+        let by_class = Category::ALL.map(|class| self.expired_before_us(agreement, retention(Some(class))));
+        move |class| class.map_or(agreement.expired_before_us, |class| by_class[class as usize])
+    }
+
+    /// The same by the clock alone. It is later after a restore, since the time since the backup counts as none.
+    pub fn expiry_by_clock(&self) -> impl Fn(Option<Category>) -> u64 + use<> {
+        let agreement = self.poll_clocks().agreement;
+        let retention = self.class_retention(agreement);
+        move |class| agreement.unix_us.saturating_sub(micros(retention(class)))
+    }
+
+    /// A class is kept for the shortest time that is long enough for a majority of all members. One that is silent wants the longest.
+    fn class_retention(&self, agreement: Agreement) -> impl Fn(Option<Category>) -> Duration + use<> {
+        let layout = self.view.layout();
+        let members = layout.iter().flat_map(|it| it.members.keys().filter(|node| !it.is_leaving(node)));
+        let statuses: Vec<_> = members.map(|node| self.view.peer(node).fresh()).collect();
+        let by_class = Category::ALL.map(|class| {
+            // A request that may have failed is kept as one that has.
+            let class = if class == Category::Undecided { Category::Error } else { class };
+            let own = |given: &[(Category, Duration)]| given.iter().find(|it| it.0 == class).map(|it| it.1);
+            let wanted = statuses.iter().map(|status| status.as_ref().and_then(|it| own(&it.class_retention)));
+            let mut wanted = Vec::from_iter(wanted.map(|it| it.unwrap_or(Duration::MAX)));
+            wanted.sort_unstable();
+            wanted.get(wanted.len() / 2).map_or(agreement.retention, |&it| it.min(agreement.retention))
+        });
+        move |class| class.map_or(agreement.retention, |class| by_class[class as usize])
+    }
+
+    /// The answer of the first of the shard's replicas that has one.
+    async fn at_any_replica<T: DeserializeOwned>(
+        &self,
+        shard: Group,
+        request: Inner,
+    ) -> Result<(T, Vec<Bytes>), Unavailable> {
+        let request = Message::new(&Request::from(request), []);
+        let mut problem = unavailable(format!("no replica of shard {shard} answers"));
+        for peer in self.holders(shard) {
+            match peer.while_live(peer.extents.call(request.clone(), PATIENCE)).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => problem = error,
+            }
+        }
+        Err(problem)
+    }
+}
+
+#[async_trait]
+impl MovedTraces for Context {
+    async fn wholes(&self, shard: u32, traces: &[TraceId], applied: Option<u64>) -> Result<Vec<Whole>, Unavailable> {
+        let applied = match applied {
+            Some(position) => position,
+            None => self.at_leader(shard, Inner::Barrier(shard)).await?,
+        };
+        Ok(self.at_any_replica(shard, Inner::Wholes((shard, traces.into(), applied))).await?.0)
+    }
+
+    async fn block(&self, shard: u32, part: u32, block: Extent) -> Result<Bytes, Unavailable> {
+        let (read, mut parts): (Result<(), Unavailable>, _) =
+            self.at_any_replica(shard, Inner::MovedBlock((shard, part, block))).await?;
+        read.map(|()| parts.pop().unwrap_or_default())
+    }
+
+    async fn shelf(&self, shard: u32) -> Result<Arc<Shelf>, Unavailable> {
+        self.replica(shard)?.shelf(0).await
+    }
+}

@@ -1,0 +1,280 @@
+//! A shard's traces in the bucket: what a replica knows of them, and how it answers for them.
+//!
+//! A [`Moved`] entry names the shard's manifest. From that entry on, the log shows no trace that has an entry at
+//! [`Moved::through`] or before, exactly as if it had expired, and the manifest's parts stand for those traces.
+//! So a write never asks the bucket, and a later seal of a moved trace begins a sequel.
+
+mod mover;
+mod release;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use backtrail_api::{Absence, Docket, Entered, Revision, Unavailable, Whole};
+use backtrail_archive::{Card, Error, Folder, Name, Shelf};
+use backtrail_model::TraceId;
+use backtrail_node::throttled;
+use backtrail_pack::Extent;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+
+use super::Replica;
+use super::lookup::Lookup;
+use crate::beat::{self, BEAT};
+use crate::shard::{History, Horizon};
+
+/// How long a question waits for this replica to catch up, before another is asked.
+const CATCH_UP: Duration = Duration::from_millis(400);
+/// For all the cards of one question.
+const CARDS_PATIENCE: Duration = Duration::from_millis(2500);
+const CARDS_AT_ONCE: usize = 64;
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moved {
+    pub manifest: Name,
+    /// The manifest's.
+    pub through: u64,
+    /// No later position up to `through` holds a body for another shard.
+    pub last_body: u64,
+    /// The position and date of each [refounding](Replica::refoundings) up to `through`, for as long as it casts doubt.
+    pub refoundings: BTreeMap<u64, u64>,
+}
+
+/// The [`Moved`] entries that a replica has applied, by position: the last that its base covers, and all later ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Moves(BTreeMap<u64, Arc<Moved>>);
+
+impl Moves {
+    /// The last up to this position, with its own.
+    pub fn as_of(&self, position: u64) -> Option<(u64, Arc<Moved>)> {
+        self.0.range(..=position).next_back().map(|(&position, moved)| (position, moved.clone()))
+    }
+
+    pub fn last(&self) -> Option<(u64, Arc<Moved>)> {
+        self.as_of(u64::MAX)
+    }
+
+    pub fn insert(&mut self, position: u64, moved: Moved, base: u64) {
+        self.0.insert(position, moved.into());
+        let first = self.as_of(base).map_or(0, |(position, _)| position);
+        self.0.retain(|&position, _| position >= first);
+    }
+
+    /// The horizon by which the log is read and written. Only the shard's own horizon deletes.
+    pub fn hiding(&self, horizon: Horizon) -> Horizon {
+        Horizon { position: self.last().map_or(0, |(_, moved)| moved.through).max(horizon.position), ..horizon }
+    }
+}
+
+/// A replica's shelf, which follows its last [`Moved`] as soon as the objects can be had.
+#[derive(Default)]
+pub struct Shelving {
+    shelf: watch::Sender<Arc<Shelf>>,
+    /// The replica has taken a horizon from its leader's status, which a move up to this position may explain.
+    followed: AtomicU64,
+}
+
+impl Shelving {
+    pub fn note_followed(&self, leaders_position: u64) {
+        self.followed.fetch_max(leaders_position, Relaxed);
+    }
+}
+
+impl Replica {
+    fn last_move(&self) -> Option<(u64, Arc<Moved>)> {
+        self.index.as_ref()?.moves.read().last()
+    }
+
+    pub(super) fn apply_move(&self, position: u64, moved: Moved) {
+        self.context.has_moved.store(true, Relaxed);
+        if let Some(index) = &self.index {
+            let base = self.log.base_last().index().unwrap_or(0);
+            index.moves.write().insert(position, moved, base);
+        }
+    }
+
+    pub(super) fn moved_refoundings(&self) -> BTreeMap<u64, u64> {
+        self.last_move().map(|(_, moved)| moved.refoundings.clone()).unwrap_or_default()
+    }
+
+    fn folder(&self) -> Option<Folder> {
+        self.index.as_ref()?;
+        let path = self.context.data_dir.join("bucket").join(self.group.to_string());
+        Some(Folder { bucket: self.context.bucket.as_ref()?.bucket.clone(), path })
+    }
+
+    /// Keeps the shelf current for as long as the replica is open, also while it has no quorum.
+    pub(super) async fn keep_shelf<Never>(&self) -> Never {
+        // A move that the saved index has is not applied again.
+        self.context.has_moved.fetch_or(self.last_move().is_some(), Relaxed);
+        let Some(folder) = self.folder() else { return std::future::pending().await };
+        let mut applied = self.applied.subscribe();
+        loop {
+            let is_outdated = |_: &_| self.last_move().map(|(_, it)| it.manifest) != self.shelving.shelf.borrow().name;
+            applied.wait_for(is_outdated).await.ok();
+            if let Err(error) = self.stock(&folder).await {
+                throttled!(warn, shard = self.group, %error, "cannot read what the shard has in the bucket");
+                beat::next(BEAT).await;
+            }
+        }
+    }
+
+    /// Moves traces whenever this replica leads.
+    pub(super) async fn keep_moving<Never>(self: &Arc<Self>) -> Never {
+        let Some(folder) = self.folder() else { return std::future::pending().await };
+        let (mut pause, mut swept) = (BEAT, None);
+        loop {
+            beat::next(pause).await;
+            let moved = if self.leadership().is_ok() { Box::pin(self.move_oldest(&folder)).await } else { Ok(()) };
+            self.sweep(&folder, &mut swept).await.unwrap_or_else(
+                |error| throttled!(warn, shard = self.group, %error, "expired objects stay in the bucket for now"),
+            );
+            // Each try repacks its traces, which must not take a core for as long as the bucket is away.
+            pause = if moved.is_ok() { BEAT } else { LONGEST_PAUSE.min(pause * 2) };
+            if let Err(error) = moved {
+                throttled!(warn, shard = self.group, %error, "old traces stay in the log for now");
+            }
+        }
+    }
+
+    async fn stock(&self, folder: &Folder) -> Result<(), Error> {
+        let (before, Some(index)) = (self.shelving.shelf.borrow().clone(), &self.index) else { return Ok(()) };
+        let Some((_, moved)) = self.last_move().filter(|(_, it)| Some(it.manifest) != before.name) else {
+            return Ok(());
+        };
+        let expiry = &self.context.expiry_by_clock();
+        let shelf = Arc::new(before.succeeded_by((moved.manifest, moved.through), folder, expiry).await?);
+        if shelf.manifest.decrees != before.manifest.decrees {
+            let docket = Docket::default();
+            for name in shelf.manifest.decrees.iter().map(|decrees| decrees.name) {
+                let decrees: Vec<Entered> = match folder.get(name).await {
+                    Err(error) if error.is_expiry(expiry) => continue,
+                    bytes => backtrail_archive::decode(name, &bytes?)?,
+                };
+                decrees.iter().for_each(|entered| docket.enter(entered));
+            }
+            index.docket.set_moved(docket, moved.through);
+        }
+        // The leader's next move waits for this shelf, so none of its copies is removed.
+        folder.tidy(&shelf).await;
+        self.shelving.shelf.send_replace(shelf);
+        Ok(())
+    }
+
+    /// The shelf of the last move, once this replica has applied the position.
+    pub async fn shelf(&self, applied: u64) -> Result<Arc<Shelf>, Unavailable> {
+        let until = Instant::now() + CATCH_UP;
+        let needed = self.last_move().map_or(0, |(position, _)| position).max(self.shelving.followed.load(Relaxed));
+        timeout_at(until, self.wait_until_applied(needed.max(applied))).await.map_err(|_| self.problem("is behind"))?;
+        let mut shelves = self.shelving.shelf.subscribe();
+        let is_current = |shelf: &Arc<Shelf>| shelf.name == self.last_move().map(|(_, moved)| moved.manifest);
+        let shelf =
+            timeout_at(until, shelves.wait_for(is_current)).await.ok().and_then(Result::ok).map(|it| it.clone());
+        shelf.ok_or_else(|| self.problem("has yet to read from the bucket what its shard has moved there"))
+    }
+
+    pub async fn moved_block(&self, part: u32, block: Extent) -> Result<Result<Bytes, Unavailable>, Unavailable> {
+        let shelf = self.shelf(0).await?;
+        let part = shelf.part(part).ok_or_else(|| self.problem(format!("has no part {part}")))?;
+        Ok(part.block(block).await.map_err(Unavailable::from))
+    }
+
+    /// As [`backtrail_api::MovedTraces::wholes`].
+    pub async fn wholes(self: &Arc<Self>, traces: Vec<TraceId>, applied: u64) -> Result<Vec<Whole>, Unavailable> {
+        // The shelf must be that of the moment at which the log was read, or a stay could be in both or in neither.
+        let (shelf, known, histories) = loop {
+            let (shelf, known) = (self.shelf(applied).await?, self.docket()?.last_position());
+            let histories = self.histories(traces.clone()).await?;
+            if Arc::ptr_eq(&shelf, &self.shelf(applied).await?) {
+                break (shelf, known, histories);
+            }
+        };
+        let cards = cards(&shelf, traces.clone(), false).await;
+        if cards.iter().all(|cards| cards.as_ref().is_ok_and(Vec::is_empty)) {
+            return Ok(vec![Ok(Vec::new()); traces.len()]);
+        }
+        self.look_up(move |lookup| {
+            let whole = |((trace, cards), history)| match cards {
+                Ok(cards) => join(&lookup, (trace, cards, history), known).map(Ok),
+                Err(error) => Ok(Err(Unavailable::from(error))),
+            };
+            traces.into_iter().zip(cards).zip(histories).map(whole).collect()
+        })
+        .await
+    }
+
+    /// Adds the refusals that have moved. Without its shelf, a replica cannot say why any trace is absent.
+    pub(super) async fn add_moved_refusals(
+        &self,
+        traces: &[TraceId],
+        absences: &mut [Absence],
+    ) -> Result<(), Unavailable> {
+        if self.last_move().is_none() {
+            return Ok(());
+        }
+        let shelf = self.shelf(0).await?;
+        // The log calls a moved trace expired. The asker would have found it, had it been given the bucket.
+        for cards in cards(&shelf, traces.into(), false).await {
+            cards?.is_empty().then_some(()).ok_or_else(|| self.problem("has moved the trace to its bucket"))?;
+        }
+        let is_open = |absence: &Absence| matches!(absence, Absence::Unknown | Absence::MaybeLost);
+        let open = traces.iter().zip(&*absences).filter(|(_, absence)| is_open(absence)).map(|(&trace, _)| trace);
+        let cards = cards(&shelf, open.collect(), true).await;
+        for (absence, cards) in absences.iter_mut().filter(|absence| is_open(absence)).zip(cards) {
+            if let Some(refusal) = cards?.pop().and_then(|(_, card)| card.refusal) {
+                *absence = Absence::Refused(refusal);
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn cards(shelf: &Shelf, traces: Vec<TraceId>, refusals: bool) -> Vec<Result<Vec<(u32, Card)>, Error>> {
+    let until = Instant::now() + CARDS_PATIENCE;
+    // A trace that is in no part needs no request, and is answered even after the time is up.
+    let read = |trace| async move {
+        let cards = tokio::task::unconstrained(shelf.cards(trace, refusals));
+        timeout_at(until, cards).await.unwrap_or(Err(Error::Silent))
+    };
+    stream::iter(traces).map(read).buffered(CARDS_AT_ONCE).collect().await
+}
+
+/// All of a trace's stays with their rulings, or nothing if none has moved. `known` is as for [`Docket::rule`].
+fn join(
+    lookup: &Lookup,
+    (trace, cards, in_log): (TraceId, Vec<(u32, Card)>, History),
+    known: u64,
+) -> io::Result<Vec<Revision>> {
+    let mut stays = Vec::from_iter(cards.into_iter().map(|(part, card)| Revision::of_card(part, card)));
+    let Some(last_moved) = stays.last_mut().and_then(|stay| stay.last_mut()) else { return Ok(Vec::new()) };
+    let (index, is_maybe_lost) = (lookup.index, in_log == History::MaybeLost);
+    let in_log = in_log.revisions();
+    if in_log.is_empty() {
+        last_moved.is_unconfirmed = is_maybe_lost;
+        lookup.note_losses_of_moved(last_moved);
+    }
+    stays.push(in_log.into_iter().map(|revision| Revision { rulings: Vec::new(), ..revision }).collect());
+    stays.iter_mut().skip(1).filter_map(|stay| stay.first_mut()).for_each(|first| first.begins_sequel = true);
+    let mut all = stays.concat();
+    index.docket.rule(trace, &mut all, known)?;
+    let first_void = all.last().and_then(|last| index.void_after(last.seal.position).first().copied());
+    let rulings = all.last_mut().into_iter().flat_map(|last| &mut last.rulings);
+    rulings.for_each(|ruled| ruled.follows_loss = first_void.is_some_and(|void| ruled.position > void));
+    // No sequel closes a gap of an earlier stay.
+    let (mut earlier_are_complete, mut is_complete) = (true, true);
+    for revision in &mut all {
+        earlier_are_complete &= is_complete || !revision.begins_sequel;
+        revision.complete &= earlier_are_complete;
+        revision.rulings.iter_mut().for_each(|ruled| ruled.complete &= earlier_are_complete);
+        is_complete = revision.verdicts().next_back().is_some_and(|(_, complete)| complete);
+    }
+    Ok(all)
+}

@@ -1,0 +1,81 @@
+//! What a leader deletes: the log of moved traces, by committing a horizon over it, and expired objects.
+
+use std::sync::Arc;
+
+use backtrail_api::Unavailable;
+use backtrail_archive::{Folder, Prefix};
+use futures::future::try_join_all;
+use openraft::LogIdOptionExt;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::agreement::{Agreement, micros};
+use crate::blocking;
+use crate::placement::max_body_age;
+use crate::protocol::Inner;
+use crate::raft::Command;
+use crate::replica::Replica;
+use crate::replica::expiry::horizon_at;
+
+impl Replica {
+    /// See [`Prefix::owner`].
+    pub(super) fn owner(&self) -> Result<u64, Unavailable> {
+        let cluster = Some(self.context.layout()?.cluster).filter(|cluster| cluster.is_named());
+        let cluster = cluster.ok_or_else(|| self.problem("waits for its cluster's ID"))?;
+        Ok(xxh3_64(format!("{cluster}/{}", self.group).as_bytes()))
+    }
+
+    /// As the leader, deletes expired objects, unless it has `swept` in this hour.
+    pub(super) async fn sweep(&self, folder: &Folder, swept: &mut Option<Prefix>) -> Result<(), Unavailable> {
+        let (Ok(_), Ok(agreement), Ok(owner)) = (self.leadership(), self.agreement(), self.owner()) else {
+            return Ok(());
+        };
+        let hour = Some(Prefix::at(owner, agreement.unix_us));
+        if *swept != hour && self.last_move().is_some() {
+            folder.bucket.sweep(owner, &*self.shelf(0).await?, self.context.expiry(agreement)).await?;
+            *swept = hour;
+        }
+        Ok(())
+    }
+
+    /// A body stays until every shard has moved the heads that can name it.
+    pub(super) async fn release_moved(self: &Arc<Self>, agreement: Agreement) -> Result<(), Unavailable> {
+        let after = self.horizon().position;
+        let Some((_, moved)) = self.last_move().filter(|(_, moved)| moved.through > after) else { return Ok(()) };
+        let mut position = moved.through;
+        if moved.last_body > after {
+            let ask = |shard| self.context.at_leader::<u64>(shard, Inner::UnmovedSince(shard));
+            let since_us = try_join_all((0..self.context.layout()?.shards()).map(ask)).await?.into_iter().min();
+            let before_us = since_us.unwrap_or(0).saturating_sub(micros(max_body_age(agreement.retention)));
+            let replica = self.clone();
+            let last = blocking(move || replica.log.last_older(after, before_us, agreement.unix_us)).await;
+            let Some(last) = last else { return Ok(()) };
+            position = position.min(last);
+        }
+        if position == moved.through {
+            position = self.end_of_bare_entries(position).await;
+        }
+        self.commit_horizon(self.leadership()?, horizon_at(position, agreement)).await
+    }
+
+    /// The last of the applied entries without a date that follow this position, such as the move's own. They hold nothing to
+    /// keep, and would hold back the deletion of their segment.
+    async fn end_of_bare_entries(self: &Arc<Self>, mut position: u64) -> u64 {
+        let is_bare = |it: &Command| it.unix_us == 0 && it.pack.is_empty() && !it.is_lost();
+        while Some(position) < self.applied().index()
+            && let Ok(entries) = self.entries(position + 1..position + 2).await
+            && entries.first().is_some_and(|entry| Command::of(entry).is_none_or(is_bare))
+        {
+            position += 1;
+        }
+        position
+    }
+
+    /// As the leader, the date of the oldest entry that has neither moved nor expired, or else the present time.
+    pub async fn unmoved_since(self: &Arc<Self>) -> Result<u64, Unavailable> {
+        let now_us = self.agreement()?.unix_us;
+        self.barrier().await?;
+        let after = self.last_move().map_or(0, |(_, moved)| moved.through).max(self.horizon().position);
+        let (replica, end) = (self.clone(), self.applied().next_index());
+        Ok(blocking(move || replica.log.first_date(after + 1..end)).await.unwrap_or(now_us).min(now_us))
+    }
+}

@@ -1,0 +1,166 @@
+//! What a move must not change.
+
+use backtrail_model::{Chunk, Class, Doubt, Gap, GapReason, Seal, TraceId};
+use backtrail_wire::store::{SealResult, StoreRequest};
+use serde_json::Value;
+
+use super::objects::Fault;
+use super::{DAY_S, HOUR_S, Rig, span};
+use crate::harness::until;
+use crate::rulings::doubt;
+
+impl Rig {
+    /// Traces of two classes, with rulings, later seals and a chunk.
+    pub(super) async fn store_all_sorts(&mut self) -> Vec<TraceId> {
+        let mut traces = self.store(6).await;
+        doubt(&mut self.writer, 1, "a", Doubt::Crashed).await;
+        for _ in 0..6 {
+            let seal = self.seal(Class::Slow);
+            traces.push(self.commit(seal).await);
+        }
+        for trace in [traces[0], traces[7]] {
+            let later = Seal { trace, base: 1, ..self.seal(Class::Error) };
+            self.commit(later).await;
+        }
+        let giant = Seal { chunks: 1, ..self.seal(Class::Error) };
+        let (Seal { trace, attempt, class, .. }, spans) = (giant.clone(), span(1, "cart", "chunk", 1));
+        self.writer.ask(StoreRequest::Chunk(Chunk { trace, attempt, class, index: 0, spans })).await;
+        traces.push(self.commit(giant).await);
+        traces
+    }
+
+    async fn revision(&self, trace: TraceId, revision: &str) -> Value {
+        self.cluster.answer(0, &format!("/api/v1/traces/{trace}?revision={revision}")).await.1
+    }
+}
+
+fn gap_hosts(trace: &Value) -> String {
+    trace["gaps"].as_array().unwrap().iter().map(|gap| gap["host"].as_str().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn every_answer_is_the_same_before_during_and_after_a_move_and_on_a_rebuilt_node() {
+    let mut rig = Rig::start(3, 2).await;
+    let traces = rig.store_all_sorts().await;
+    let before = rig.answers(0, &traces).await;
+    let count = |query: &str| before[query].1.as_array().unwrap().len();
+    assert_eq!(["", "verdict=unverified", "attribute=order=7", "attribute=order=chunk"].map(count), [13, 6, 1, 1]);
+    assert_eq!(before["/api/v1/kinds"].1["total"], 13);
+
+    rig.objects.set(Fault::HoldsAfter(2));
+    rig.skip(2 * HOUR_S);
+    rig.objects.until_asked(3).await;
+    rig.check(&traces, &before).await;
+    rig.objects.set(Fault::None);
+    let moving = until("the traces have moved", async || rig.moved().await == traces.len() as u64);
+    tokio::join!(rig.check(&traces, &before), moving);
+
+    rig.until_off_the_disks().await;
+    rig.check(&traces, &before).await;
+    // Each node in turn loses all that it has, so that only the bucket and the logs' bases are left.
+    for node in 0..3 {
+        rig.cluster.crash(node).await;
+        rig.cluster.wipe(node);
+        rig.cluster.run(node);
+        rig.cluster.settle().await;
+    }
+    rig.check(&traces, &before).await;
+}
+
+#[tokio::test]
+async fn a_sequel_and_a_late_ruling_follow_the_moved_revisions_and_keep_their_numbers() {
+    let mut rig = Rig::start(1, 1).await;
+    let gap =
+        Gap { host: Some("a".into()), reason: GapReason::Crashed, cause: None, detail: "".into(), parent_span: 0 };
+    let (first, complete) = (Seal { gaps: vec![gap], ..rig.seal(Class::Slow) }, rig.store(1).await[0]);
+    let trace = rig.commit(first).await;
+    rig.move_all(2).await;
+
+    doubt(&mut rig.writer, 1, "b", Doubt::Evicted).await;
+    assert_eq!(rig.found(0, "verdict=unverified").await, [complete]);
+    assert!(!rig.has_prior(trace).await);
+    let sequel = Seal { trace, ..rig.seal(Class::Error) };
+    assert_eq!(rig.writer.commit(Seal { base: 1, ..sequel.clone() }).await, SealResult::Conflict);
+    rig.commit(sequel).await;
+
+    let check = async |rig: &Rig| {
+        for (number, spans, gaps) in [("1", &["2"][..], "a"), ("2", &["2"], "ab"), ("3", &["2", "4"], "ab")] {
+            assert_eq!(rig.cluster.read(0, trace, number).await.unwrap(), spans);
+            let body = rig.revision(trace, number).await;
+            assert_eq!(
+                (gap_hosts(&body), &body["latest_revision"], &body["span_count"]),
+                (gaps.into(), &3.into(), &spans.len().into())
+            );
+        }
+        assert_eq!(rig.revision(trace, "latest").await["class"], "error");
+        assert_eq!(rig.status(0, &[trace, complete]).await, [3, 0, 2, 0]);
+        for order in [2, 4] {
+            assert_eq!(rig.found(0, &format!("attribute=order={order}")).await, [trace]);
+        }
+    };
+    check(&rig).await;
+    rig.move_all(1).await;
+    rig.until_off_the_disks().await;
+    std::fs::remove_dir_all(rig.cluster.data(0).join("bucket")).unwrap();
+    rig.cluster.crash(0).await;
+    std::fs::remove_dir_all(rig.cluster.data(0).join("group-0/index")).unwrap();
+    rig.cluster.run(0);
+    check(&rig).await;
+}
+
+#[tokio::test]
+async fn a_trace_moves_whole_with_a_seal_that_is_young_or_comes_during_its_upload() {
+    let mut rig = Rig::start(1, 1).await;
+    let traces = rig.store(3).await;
+    rig.skip(HOUR_S / 2);
+    let (young, staying) = (Seal { trace: traces[0], base: 1, ..rig.seal(Class::Error) }, rig.store(1).await[0]);
+    rig.commit(young).await;
+    // The first seal comes during the part's upload, and the second during the manifest's, just before the claim.
+    rig.objects.set(Fault::HoldsAfter(0));
+    rig.skip(HOUR_S * 3 / 4);
+    // A part takes two uploads at once, and two reads. So six more requests come before the manifest's.
+    for (trace, held, next) in [(traces[1], 2, Fault::HoldsAfter(6)), (traces[2], 7, Fault::None)] {
+        rig.objects.until_asked(held).await;
+        let late = Seal { trace, base: 1, ..rig.seal(Class::Error) };
+        rig.commit(late).await;
+        rig.objects.set(next);
+    }
+    until("the traces have moved", async || rig.moved().await == 3).await;
+    for (trace, spans) in traces.iter().zip([["2", "5"], ["3", "7"], ["4", "8"]]) {
+        assert_eq!(rig.cluster.read(0, *trace, "2").await.unwrap(), spans);
+    }
+    assert_eq!(rig.status(0, &traces).await, [2, 1, 2, 1, 2, 1]);
+    assert_eq!(rig.found(0, "").await, [traces[2], traces[1], staying, traces[0]]);
+    assert_eq!(rig.cluster.answer(0, "/api/v1/kinds").await.1["total"], 4);
+}
+
+#[tokio::test]
+async fn a_restored_store_has_its_moved_traces_and_goes_on_moving() {
+    let mut rig = Rig::start(1, 1).await;
+    let moved = rig.store(3).await;
+    rig.move_all(3).await;
+    rig.until_off_the_disks().await;
+    let in_log = rig.store(3).await;
+    let backup = rig.cluster.back_up().await;
+    rig.cluster.empty(&[0]).await;
+    rig.cluster.restore(&[backup]).await;
+    rig.cluster.check(&[0], &rig.writer.stored).await;
+    assert_eq!(rig.found(0, "").await.len(), 6);
+
+    // The doubt that the restore casts outlasts the log of that time.
+    rig.writer = rig.writer.restarted(&rig.cluster);
+    let later = rig.store(1).await[0];
+    let traces = [moved[0], in_log[0], later];
+    let before = rig.answers(0, &traces).await;
+    for trace in [moved[0], in_log[0]] {
+        assert_eq!(rig.revision(trace, "1").await["maybe_lost_revisions"], true);
+    }
+    rig.move_all(4).await;
+    rig.until_off_the_disks().await;
+    rig.check(&traces, &before).await;
+    assert_eq!(rig.revision(1.into(), "1").await["state"], "maybe_lost");
+    assert_eq!(rig.cluster.answer(0, "/api/v1/traces").await.1["maybe_lost_shards"], serde_json::json!([0]));
+    assert_eq!(rig.cluster.answer(0, "/api/v1/traces?start=1h").await.1["maybe_lost_shards"], serde_json::json!([]));
+    rig.skip(31 * DAY_S);
+    until("the doubt ends", async || rig.revision(1.into(), "1").await["state"] == "unknown").await;
+}

@@ -1,0 +1,237 @@
+//! A fault of the bucket or of a leader costs time, and never a right answer.
+
+use std::time::Duration;
+
+use backtrail_model::{Class, Seal, TraceId};
+
+use super::objects::Fault;
+use super::{HOUR_S, Rig};
+use crate::harness::{CANNOT_KNOW, until};
+use crate::slow::store_apart;
+
+/// A move of one part: its two objects and the manifest are each uploaded and read back.
+const REQUESTS_A_MOVE: usize = 6;
+
+impl Rig {
+    /// Each stored trace has one revision, and is listed and counted once.
+    async fn check_stored(&self) {
+        let (stored, node) = (Vec::from_iter(self.writer.stored.keys().copied()), self.cluster.up()[0]);
+        self.cluster.check(&self.cluster.up(), &self.writer.stored).await;
+        assert_eq!(self.status(node, &stored).await, [1, 1].repeat(stored.len()));
+        assert_eq!(self.found(node, "").await, Vec::from_iter(stored.iter().rev().copied()));
+        assert_eq!(self.cluster.answer(node, "/api/v1/kinds").await.1["total"], stored.len());
+    }
+
+    /// No answer passes for the truth about these moved traces, which cannot be read.
+    async fn check_unavailable(&self, node: usize, moved: &[TraceId]) {
+        let path = |revision| format!("/api/v1/traces/{}?revision={revision}", moved[0]);
+        let paths = [path("1"), path("latest"), "/api/v1/traces".into()];
+        let [first, latest, search] = paths.each_ref().map(|path| self.cluster.get(node, path));
+        let (first, latest, search) = tokio::join!(first, latest, search);
+        assert_eq!((first.0, latest.0), (503, 503), "{first:?} {latest:?}");
+        let says_so = !search.1["unreachable_shards"][0].is_null() || !search.1["searched_back_to"].is_null();
+        assert!(search.0 == 503 || says_so, "{search:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_leader_dies_at_each_step_of_a_move() {
+    let mut rig = Rig::start(3, 1).await;
+    for step in 0..REQUESTS_A_MOVE + 2 {
+        let traces = rig.store(2).await;
+        rig.cluster.settle().await;
+        let leader = rig.cluster.leader().await;
+        let moved = async |rig: &Rig, node| rig.cluster.metric(node, "moved_traces_total").await;
+        let before = moved(&rig, leader).await;
+        rig.objects.set(Fault::HoldsAfter(step.min(REQUESTS_A_MOVE - 1)));
+        rig.skip(2 * HOUR_S);
+        rig.objects.until_asked(step.min(REQUESTS_A_MOVE - 1) + 1).await;
+        if step == REQUESTS_A_MOVE {
+            // The leader's own log has the entry, which names the manifest, and its followers' logs do not.
+            let manifest = rig.objects.requests().pop().unwrap();
+            let hash = u128::from_str_radix(manifest.filename().unwrap(), 16).unwrap().to_be_bytes();
+            rig.cluster.hold_calls_with(Some(&hash));
+            rig.objects.set(Fault::None);
+            rig.cluster.until_a_call_is_held().await;
+        } else if step > REQUESTS_A_MOVE {
+            rig.objects.set(Fault::None);
+            until("the move has committed", async || moved(&rig, leader).await > before).await;
+        }
+        rig.cluster.crash(leader).await;
+        rig.cluster.hold_calls_with(None);
+        rig.objects.set(Fault::None);
+        rig.check_stored().await;
+        rig.cluster.run(leader);
+        rig.cluster.settle().await;
+        for trace in traces {
+            until("the move is finished", async || !rig.has_prior(trace).await).await;
+        }
+    }
+    rig.until_off_the_disks().await;
+    rig.check_stored().await;
+}
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_during_its_upload_misses_no_later_seal() {
+    let mut rig = Rig::start(3, 1).await;
+    let (trace, deposed) = (rig.store(1).await[0], rig.cluster.leader().await);
+    rig.objects.set(Fault::HoldsAfter(REQUESTS_A_MOVE - 1));
+    rig.skip(2 * HOUR_S);
+    rig.objects.until_asked(REQUESTS_A_MOVE).await;
+    rig.cluster.cut(deposed, true);
+    let later = Seal { trace, base: 1, ..rig.seal(Class::Error) };
+    rig.commit(later).await;
+    rig.objects.set(Fault::None);
+    rig.cluster.cut(deposed, false);
+    until("it has moved", async || rig.moved().await == 1).await;
+    rig.skip(2 * HOUR_S);
+    rig.until_off_the_disks().await;
+    assert_eq!(rig.cluster.read(deposed, trace, "latest").await.unwrap(), ["2", "3"]);
+    assert_eq!(rig.status(deposed, &[trace]).await, [2, 1]);
+}
+
+#[tokio::test]
+async fn an_absent_or_silent_bucket_stops_no_fresh_trace_and_denies_no_old_one() {
+    let mut rig = Rig::start(3, 1).await;
+    let moved = rig.store(4).await;
+    rig.move_all(4).await;
+    rig.until_off_the_disks().await;
+    for fault in [Fault::Absent, Fault::HoldsAfter(0)] {
+        rig.objects.set(fault);
+        // The nodes start with empty caches, and with traces that are due to move.
+        let overdue = rig.store(1).await[0];
+        rig.skip(2 * HOUR_S);
+        rig.restart_all().await;
+        let fresh = rig.store(1).await[0];
+        let sequel = Seal { trace: moved[3], ..rig.seal(Class::Error) };
+        if fault == Fault::Absent {
+            rig.commit(sequel).await;
+        }
+        for node in 0..3 {
+            for trace in [overdue, fresh] {
+                assert_eq!(rig.cluster.read(node, trace, "latest").await, Ok(vec![rig.writer.stored[&trace].clone()]));
+            }
+            assert_eq!(rig.cluster.read(node, 1.into(), "1").await, Err((404, "unknown".into())));
+        }
+        rig.check_unavailable(0, &moved).await;
+        assert_eq!(rig.cluster.try_read(1, moved[3]).await.unwrap_err().0, 503, "a sequel is not revision 1");
+        assert_eq!(rig.cluster.status(2, &[moved[0], fresh]).await, [CANNOT_KNOW, [1, 1]].concat());
+        let order = &rig.writer.stored[&fresh];
+        assert_eq!(rig.found(0, &format!("start=15m&attribute=order={order}")).await, [fresh]);
+        let all = rig.cluster.get(0, "/api/v1/traces").await.1;
+        assert!(all["traces"].as_array().unwrap().iter().any(|it| it["trace_id"] == fresh.to_string()), "{all}");
+        assert!(rig.cluster.get(0, "/api/v1/kinds").await.1["searched_back_to"].is_string());
+        assert_eq!(rig.moved().await, 0);
+    }
+    rig.objects.set(Fault::None);
+    until("the backlog moves", async || rig.moved().await == 4).await;
+    rig.cluster.check(&[0, 1, 2], &rig.writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_slow_bucket_is_waited_for_and_a_read_takes_two_requests() {
+    let mut rig = Rig::start(1, 1).await;
+    let traces = rig.store(3).await;
+    rig.objects.set(Fault::Slow(Duration::from_millis(300)));
+    rig.move_all(3).await;
+    rig.objects.set(Fault::Slow(Duration::from_millis(300)));
+    assert_eq!(rig.cluster.read(0, traces[0], "1").await, Ok(vec!["2".into()]));
+    assert_eq!(rig.objects.requests().len(), 2);
+    rig.check_stored().await;
+}
+
+#[tokio::test]
+async fn nothing_leaves_the_log_for_a_bucket_that_does_not_keep_it() {
+    let mut rig = Rig::start(1, 1).await;
+    let traces = rig.store(3).await;
+    rig.objects.set(Fault::Forgetful);
+    rig.skip(2 * HOUR_S);
+    rig.objects.until_asked(2 * REQUESTS_A_MOVE).await;
+    assert!(rig.moved().await == 0 && rig.has_prior(traces[0]).await);
+    rig.objects.set(Fault::None);
+    rig.until_off_the_disks().await;
+    rig.check_stored().await;
+}
+
+#[tokio::test]
+async fn each_damaged_or_missing_object_gives_503_until_it_is_back() {
+    let mut rig = Rig::start(1, 1).await;
+    let traces = rig.store(2).await;
+    crate::rulings::doubt(&mut rig.writer, 1, "a", backtrail_model::Doubt::Crashed).await;
+    rig.move_all(2).await;
+    rig.until_off_the_disks().await;
+    let (before, objects) = (rig.answers(0, &traces).await, rig.objects.all().await);
+    assert_eq!(objects.len(), 4, "a part's two, the decrees and the manifest");
+    for (path, content) in objects {
+        let mut flipped = content.to_vec();
+        flipped[20] ^= 1;
+        for broken in [Some(flipped.into()), None] {
+            rig.cluster.crash(0).await;
+            std::fs::remove_dir_all(rig.cluster.data(0).join("bucket")).ok();
+            rig.objects.replace(&path, broken).await;
+            rig.cluster.run(0);
+            rig.cluster.settle().await;
+            rig.check_unavailable(0, &traces).await;
+        }
+        rig.objects.replace(&path, Some(content)).await;
+        rig.check(&traces, &before).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_was_not_given_the_bucket_denies_nothing() {
+    let mut rig = Rig::start(1, 1).await;
+    let traces = rig.store(2).await;
+    rig.move_all(2).await;
+    rig.cluster.stores[0].config.bucket = None;
+    rig.restart_all().await;
+    rig.check_unavailable(0, &traces).await;
+    // Now its saved index has the move.
+    rig.cluster.stop(0).await;
+    rig.cluster.run(0);
+    rig.cluster.settle().await;
+    rig.check_unavailable(0, &traces).await;
+}
+
+#[tokio::test]
+async fn the_last_replica_serves_moved_traces_without_a_quorum() {
+    let mut rig = Rig::start(3, 1).await;
+    let traces = rig.store(3).await;
+    rig.move_all(3).await;
+    rig.until_off_the_disks().await;
+    rig.cluster.crash_together(&[0, 1, 2]).await;
+    rig.cluster.run(2);
+    rig.cluster.check(&[2], &rig.writer.stored).await;
+    let latest = format!("/api/v1/traces/{}?revision=latest", traces[0]);
+    let (latest, absent) = tokio::join!(rig.cluster.get(2, &latest), rig.cluster.try_read(2, 1.into()));
+    assert_eq!((latest.0, absent.unwrap_err().0), (503, 503));
+}
+
+#[tokio::test]
+async fn a_body_stays_until_its_heads_shard_has_moved() {
+    let mut rig = Rig::start(4, 4).await;
+    store_apart(&rig.cluster, &mut rig.writer).await;
+    rig.cluster.settle().await;
+    // Only the shard that node 0 is not in holds bodies, and only its leader reaches the bucket.
+    let shard = rig.cluster.places().await.iter().position(|nodes| !nodes.contains(&rig.cluster.address(0).into()));
+    let shard = shard.unwrap() as u32;
+    let leader = rig.cluster.get(0, "/api/v1/cluster").await.1["groups"][shard as usize]["leader"].take();
+    let (buckets, absent) = (rig.cluster.stores[0].config.bucket.clone(), std::sync::Arc::<super::Objects>::default());
+    absent.set(Fault::Absent);
+    for node in (0..4).filter(|&node| leader != rig.cluster.address(node)).collect::<Vec<_>>() {
+        rig.cluster.stores[node].config.bucket.as_mut().unwrap().objects = absent.shared();
+    }
+    rig.restart_all().await;
+    rig.skip(2 * HOUR_S);
+    let own = *rig.writer.stored.keys().find(|trace| trace.shard(4) == shard).unwrap();
+    until("the bodies' shard has moved", async || !rig.has_prior(own).await).await;
+    // A body that was going to be deleted would be by now: its grace is 22 s.
+    tokio::time::sleep(Duration::from_secs(26)).await;
+    let mut unmoved = rig.writer.stored.clone();
+    unmoved.retain(|trace, _| trace.shard(4) != shard);
+    rig.cluster.check(&[0], &unmoved).await;
+
+    rig.cluster.stores.iter_mut().for_each(|store| store.config.bucket = buckets.clone());
+    rig.until_off_the_disks().await;
+    rig.cluster.check(&[0], &rig.writer.stored).await;
+}

@@ -1,0 +1,131 @@
+//! A bucket in memory, with faults of its uploads and downloads.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use backtrail_archive::object_store::memory::InMemory;
+use backtrail_archive::object_store::path::Path;
+use backtrail_archive::object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use tokio::sync::watch;
+
+use crate::harness::until;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Fault {
+    #[default]
+    None,
+    Absent,
+    /// Each request takes this long.
+    Slow(Duration),
+    /// It acknowledges uploads, and keeps none.
+    Forgetful,
+    /// It lets so many requests pass, and holds the rest until the fault changes.
+    HoldsAfter(usize),
+}
+
+#[derive(Debug, Default)]
+pub struct Objects {
+    memory: InMemory,
+    fault: watch::Sender<Fault>,
+    /// Since the fault last changed.
+    requests: Mutex<Vec<Path>>,
+}
+
+impl Objects {
+    pub fn set(&self, fault: Fault) {
+        self.requests.lock().unwrap().clear();
+        self.fault.send_replace(fault);
+    }
+
+    pub fn requests(&self) -> Vec<Path> {
+        self.requests.lock().unwrap().clone()
+    }
+
+    pub async fn until_asked(&self, times: usize) {
+        until("the bucket is asked", async || self.requests().len() >= times).await;
+    }
+
+    pub async fn all(&self) -> Vec<(Path, Bytes)> {
+        let mut all = Vec::new();
+        for ObjectMeta { location, .. } in self.memory.list(None).try_collect::<Vec<_>>().await.unwrap() {
+            all.push((location.clone(), self.memory.get(&location).await.unwrap().bytes().await.unwrap()));
+        }
+        all
+    }
+
+    pub async fn replace(&self, path: &Path, content: Option<Bytes>) {
+        match content {
+            Some(content) => drop(self.memory.put(path, content.into()).await.unwrap()),
+            None => self.memory.delete(path).await.unwrap(),
+        }
+    }
+
+    async fn admit(&self, path: &Path) -> Result<()> {
+        let earlier = {
+            let mut requests = self.requests.lock().unwrap();
+            requests.push(path.clone());
+            requests.len() - 1
+        };
+        let fault = *self.fault.borrow();
+        match fault {
+            Fault::Absent => return Err(Error::Generic { store: "test", source: "connection refused".into() }),
+            Fault::Slow(delay) => tokio::time::sleep(delay).await,
+            Fault::HoldsAfter(count) if earlier >= count => {
+                self.fault.subscribe().wait_for(|now| *now != fault).await.map(drop).unwrap()
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn shared(self: &Arc<Self>) -> Arc<dyn ObjectStore> {
+        self.clone()
+    }
+}
+
+impl std::fmt::Display for Objects {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.memory.fmt(f)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Objects {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.admit(path).await?;
+        let bin = (*self.fault.borrow() == Fault::Forgetful).then(InMemory::new);
+        bin.as_ref().unwrap_or(&self.memory).put_opts(path, payload, options).await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.admit(path).await?;
+        self.memory.get_opts(path, options).await
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("the store uploads each object in one request")
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.memory.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.memory.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.memory.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("the store copies nothing")
+    }
+}
