@@ -34,6 +34,7 @@ mod stats;
 mod time;
 mod trace;
 
+pub use admission::Bottleneck;
 pub use coordinator::{Coordinator, Done, Job, MAX_TICK_INTERVAL};
 pub use fleet::LinkAction;
 pub use ids::LinkId;

@@ -1,6 +1,8 @@
 //! What a coordinator counts.
 
-use crate::admission::Arrivals;
+use backtrail_wire::link::Shares;
+
+use crate::admission::{Arrivals, Bottleneck};
 
 /// Why a revision did not wait for a first export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,14 +91,19 @@ pub struct Stats {
     pub traces: u64,
     /// Traces that wait their turn, pinned on their hosts.
     pub backlog: u64,
-    /// The errors and manual triggers among those.
-    pub urgent_backlog: u64,
+    /// Seals that wait for room on their way to the store.
+    pub waiting_seals: u64,
     /// Traces that are finished, and wait only for a first export.
     pub settling: u64,
     pub held_bytes: u64,
-    /// The work in hand, and its limit, in span bytes.
+    /// The span bytes that are being pulled.
     pub in_hand_bytes: u64,
-    pub limit_bytes: u64,
+    /// The most traces that may be walking.
+    pub pull_window: u64,
+    /// Traces a second, or zero while nothing has lately had to wait.
+    pub capacity: u64,
+    pub bottleneck: Bottleneck,
+    pub shares: Shares,
     pub links: u64,
     /// In the coordinator's table, linked or not.
     pub hosts: u64,
@@ -104,8 +111,6 @@ pub struct Stats {
     /// The median times that hosts have lately taken to answer, and the store to commit.
     pub round_trip_us: u64,
     pub commit_us: u64,
-    /// How long a new trace would take to be stored, and the weight that the store has given for that.
-    pub delay_us: u64,
     pub weight: u64,
 }
 
@@ -120,7 +125,7 @@ impl Stats {
             ($($field:ident),*) => { $(self.$field = parts.clone().map(|part| part.$field).sum();)* };
         }
         sum!(offers, rolled, held, complete, unverified, partial, later_revisions, conflicts, chunks);
-        sum!(verdicts, traces, backlog, urgent_backlog, settling, held_bytes, in_hand_bytes);
+        sum!(verdicts, traces, backlog, settling, held_bytes, in_hand_bytes);
         sum!(refused_related, first_export_gaps, revisits, prior_reads);
         sum!(arrivals, begun, walking);
         self.skipped_waits = std::array::from_fn(|skip| parts.clone().map(|part| part.skipped_waits[skip]).sum());

@@ -11,6 +11,7 @@ pub mod notes;
 pub mod positional;
 pub mod repeats;
 pub mod routes;
+mod shares;
 pub mod stays;
 pub mod store;
 pub mod tagged;

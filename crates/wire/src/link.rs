@@ -32,6 +32,7 @@ use smallvec::SmallVec;
 
 use crate::fingerprints::Fingerprints;
 use crate::notes::{Notes, Wanted};
+pub use crate::shares::{Share, Shares};
 
 /// A [`Piece`] carries at most this many record bytes, unless one record is larger.
 pub const MAX_PIECE_BYTES: usize = 64 << 10;
@@ -214,7 +215,7 @@ pub struct Offer {
     pub reason: OfferReason,
     /// How long the agent has had this offer to make. The seal's deadline counts from then.
     pub waited_ms: u32,
-    /// An earlier coordinator has pinned the trace on every host, as its [`Pace`] said.
+    /// Retired, and always false.
     pub is_pinned: bool,
     /// The hosts that the piece's trails name, each once.
     pub crumbs: SmallVec<[Crumb; 8]>,
@@ -326,15 +327,14 @@ pub struct RollCall {
     pub recall: Option<Box<Wanted>>,
     /// While this is set, the batches may lack fingerprints that the link has carried before. A [`Restorer`](crate::repeats::Restorer) puts them back.
     pub repeats: Option<crate::repeats::Repeats>,
+    /// Retired, and always `None`.
     pub pace: Option<Pace>,
 }
 
-/// The coordinator has more settling traces than its peers could take over at once.
+/// What a peer of version 11 may still send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pace {
-    /// Every host within reach has answered the rounds before this one.
     pub pinned_before: u64,
-    /// A trace that they named need not be taken over until this long after its trigger.
     pub wait_ms: u16,
 }
 
@@ -445,12 +445,11 @@ pub enum ToAgent {
     },
     /// The coordinator is shutting down: it finishes what it has, and new offers go to the next one.
     Draining,
-    /// Whether the coordinator has been at its limit lately. A link begins with `false`.
+    /// Retired. It keeps the later variants' numbers.
     Busy(bool),
     /// The coordinator's core has taken this many offers from the link in all. It says so four times in each [`OFFER_WINDOW`].
     OffersRead(u64),
-    /// The agent should itself refuse new slow and related traces of this coordinator whose [`TraceId::shed_rank`] is at
-    /// least this. A link begins with `None`.
+    /// Retired.
     Shedding(Option<u16>),
     /// The coordinator will not work with this agent, for the reason given, and closes the link.
     Rejected(Text),
@@ -493,7 +492,7 @@ pub enum ToAgent {
     /// The coordinator has the host's offers of these traces, which wait their turn. For each, an `Ask` or a `Release` with
     /// no ticket follows. The host sends nothing in return.
     Queued(SmallVec<[TraceId; 2]>),
-    /// Whether traces have lately had to wait there, so that it has no room for its peers'. A link begins with `false`.
+    /// Retired.
     Full(bool),
     /// Sent once an operator has raised it. The agent may then keep its pool in this version.
     ClusterVersion(backtrail_model::version::Version),
@@ -520,6 +519,8 @@ pub enum ToAgent {
     ClearService(Text),
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     Ancestry(Box<crate::ancestry::ToHost>),
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Shares(Shares),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -210,9 +210,9 @@ pub struct Vitals {
     pub sealer: u64,
     /// The hosts that have a link to it and answer.
     pub hosts: u32,
-    /// How long a trace that it took now would need to be stored, by the delays that it has lately seen.
+    /// How long it waits for a host's answer, which grows with its round trips.
     pub delay_ms: u32,
-    /// The traces that it has lately been finishing.
+    /// Retired, and always zero. A reader of version 11 requires it.
     pub traces_per_s: u32,
     /// For each host in [`Sync::departed`], the pool that said goodbye and the sequence number of its last status.
     pub goodbyes: Vec<(HostId, Epoch, u64)>,

@@ -24,8 +24,8 @@ const BEHIND_FOR_MS: u64 = 5_000;
 /// It has this long to answer the offers that it had not read.
 const CATCH_UP_MS: u64 = 2_000;
 const MOST_DOUBLINGS: u8 = 3;
-/// An error that is offered this long after its trigger can still be stored in the promised 10 s.
-const LAST_CHANCE_MS: u64 = 7_000;
+/// A trace that is offered this long after its trigger can still be stored in the promised 10 s.
+pub const LAST_CHANCE_MS: u64 = 7_000;
 
 /// When a wait ends that began at `since_ms`. An error's is cut short at its last chance, but not to under [`ERROR_STAY_MS`].
 fn wait_ends_ms(pin: &Pin, since_ms: u64, wait_ms: u64) -> u64 {
@@ -38,7 +38,7 @@ fn wait_ends_ms(pin: &Pin, since_ms: u64, wait_ms: u64) -> u64 {
 impl Link {
     /// One that is far behind cannot even say that it is full.
     pub fn is_overloaded(&self, now_ms: u64) -> bool {
-        self.is_full || self.was_behind(now_ms)
+        !self.shares.has_room() || self.was_behind(now_ms)
     }
 
     fn was_behind(&self, at_ms: u64) -> bool {
@@ -76,8 +76,8 @@ impl Links {
         }
         let since_ms = self[place].in_doubt_since_ms()?.max(offered.at_ms);
         let is_young = pin.pending.first().is_some_and(|first| since_ms < first.since_ms + MOVABLE_FOR_MS);
-        // A coordinator that showed no strain has more likely died, and its paced traces make no burst if it has not.
-        let is_sudden = pin.paced.is_some() && !self[place].is_overloaded(since_ms);
+        // A coordinator that showed no strain has more likely died.
+        let is_sudden = !self[place].is_overloaded(since_ms);
         let stay_ms = if pin.rank >= Rank::Error || is_sudden { ERROR_STAY_MS } else { STAY_MS };
         let are_both_behind = self[place].was_behind(since_ms) && self[owner].was_behind(since_ms);
         (was_called || !is_young || are_both_behind).then_some(wait_ends_ms(

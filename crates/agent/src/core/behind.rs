@@ -42,14 +42,15 @@ impl Agent {
     /// Refuses the slow triggers that a live coordinator's window has kept out for too long. Newer ones go first, so these
     /// would have no pins on other hosts until the overload had ended.
     pub(super) fn refuse_stale_triggers(&mut self, link: usize) {
-        let Link { shed_from, up_since_ms, woke_ms, .. } = self.links[link];
+        let Link { shares, up_since_ms, woke_ms, .. } = self.links[link];
+        let shed = shares.highest_shed();
         // An earlier agent may have offered what fired before this one started. What fired in an outage shows no overload.
-        let (longest_ms, own_since_ms) = match shed_from {
+        let (longest_ms, own_since_ms) = match shed {
             Some(_) => (LATEST_OFFER_MS, self.links.started_ms),
             None => (LAST_CHANCE_MS, woke_ms.unwrap_or(up_since_ms)),
         };
         let before_ms = self.now.ms.saturating_sub(longest_ms);
-        while (shed_from.is_some() || self.links[link].is_live())
+        while (shed.is_some() || self.links[link].is_live())
             && let Some(hash) = self.links[link].window.take_slow_before(before_ms)
         {
             let is_watched = self.is_watched(hash);

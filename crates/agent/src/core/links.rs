@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use backtrail_model::tier::{FULL_WEIGHT, RELIEVED_AFTER_MS, Tier, claim};
 use backtrail_model::{HostId, Rank, TraceId};
-use backtrail_wire::link::{MOVABLE_FOR_MS, RollCall, ToAgent, ToCoordinator};
+use backtrail_wire::link::{RollCall, Shares, ToAgent, ToCoordinator};
 
 use super::pin::{Offered, Pin, Subscription};
 use super::window::Window;
@@ -18,9 +18,6 @@ const PING_SUBSCRIBER_AFTER_MS: u64 = 1_000;
 pub const SILENT_AFTER_MS: u64 = 400;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
-/// With less weight than this, a coordinator's link may be too narrow to take its waiting seals to the store in time.
-/// See journal/stable-owners.md.
-const KEEPS_ITS_TRACES: u8 = FULL_WEIGHT / 4;
 /// A dead coordinator's heir takes over at least the seals that are younger than this.
 const INHERITED_FOR_MS: u64 = 240_000;
 
@@ -55,12 +52,7 @@ pub struct Link {
     pub woke_ms: Option<u64>,
     pub lateness: super::patience::Lateness,
     pub draining: bool,
-    /// It has been at its limit lately.
-    pub is_busy: bool,
-    /// As in [`ToAgent::Full`].
-    pub is_full: bool,
-    /// As in [`ToAgent::Shedding`].
-    pub shed_from: Option<u16>,
+    pub shares: Shares,
     pub window: Window,
     /// Its socket is full, so no further records are queued ahead of answers.
     pub is_congested: bool,
@@ -87,7 +79,6 @@ pub struct Link {
     pub restorer: backtrail_wire::repeats::Restorer,
     /// For the next answer to a roll call.
     pub alerts: std::collections::BTreeSet<backtrail_model::Fingerprint>,
-    pub named: super::handover::Named,
     /// As in [`backtrail_wire::ancestry`].
     pub takes_suspects: bool,
     pub follower: super::notes::Follower,
@@ -102,6 +93,10 @@ impl Link {
     /// Whether the connection that came up at that time is still open.
     pub fn is_as_of(&self, up_since_ms: u64) -> bool {
         self.up && self.up_since_ms == up_since_ms
+    }
+
+    pub fn silent_since_ms(&self) -> Option<u64> {
+        self.silent_ms.filter(|_| self.up)
     }
 
     /// Since when it has been silent or has had no weight.
@@ -169,31 +164,31 @@ impl Links {
         Some(self.started_ms + STARTING_MS).filter(|&until_ms| now_ms < until_ms)
     }
 
-    /// The best of the coordinators that are live or still connecting. A draining one comes last, after those that the
-    /// trace [should leave](Self::should_leave). Among the rest, one that is collecting `pin` or has its offer comes first: a
-    /// refusal from a second would end the triggers that the first is storing.
-    pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, was_called: bool, now_ms: u64) -> Option<usize> {
+    /// The best of the coordinators that are live or still connecting. A draining one comes last, after one that
+    /// [has lost](Self::has_lost) its traces. Among the rest, one that is collecting `pin` or has its offer comes first: a
+    /// refusal from a second would end the triggers that the first is storing. Otherwise a trace that its owner does not want goes
+    /// to the best coordinator with room.
+    pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, now_ms: u64) -> Option<usize> {
         let starting = self.starting_until_ms(now_ms).is_some();
         let usable = self.iter().enumerate().filter(|(_, link)| link.is_live() || starting && !link.has_ended);
         let rank = |&(place, link): &(usize, &Link)| {
             let is_collecting = pin.is_some_and(|pin| pin.subscription(place).is_some());
-            let offered = pin.and_then(|pin| pin.offered).filter(|offered| usize::from(offered.link) == place);
-            let is_slow = self.should_leave(link, trace, offered.map_or(0, |offered| now_ms - offered.at_ms))
-                && !pin.is_some_and(|pin| self.is_well_into(place, pin, was_called, now_ms));
-            // A further trigger joins the collection, or the trace would be collected twice even if that ends in time.
-            let joins = is_collecting && offered.is_none() && link.weight > 0;
-            let claim = claim(trace, link.id, link.weight);
-            (!link.draining, !is_slow || joins, is_collecting, !is_slow, offered.is_some(), claim)
+            let has_offer = pin.and_then(|pin| pin.offered).is_some_and(|offered| usize::from(offered.link) == place);
+            (!link.draining, !self.has_lost(link, trace), is_collecting, has_offer, claim(trace, link.id, link.weight))
         };
-        usable.max_by_key(rank).map(|(place, _)| place)
+        let best = usable.clone().max_by_key(rank)?;
+        if best.1.shares.wanted.has(trace) || matches!(rank(&best), (_, _, true, ..) | (.., true, _)) {
+            return Some(best.0);
+        }
+        let roomy = usable.filter(|(_, link)| link.shares.has_room() && link.weight > 0 && !link.draining);
+        Some(roomy.max_by_key(rank).unwrap_or(best).0)
     }
 
-    /// The trace's best coordinator apart from this one, among those that are live and not busy. Weights are left out:
-    /// one that is cut off from the store has none, and can still pin. Two that are full would only double each other's work.
+    /// The trace's best coordinator apart from this one, among those that are live and have room. Weights are left out:
+    /// one that is cut off from the store has none, and can still pin.
     pub fn idle_besides(&self, place: usize, trace: TraceId) -> Option<usize> {
         let is_idle = |&(other, link): &(usize, &Link)| {
-            let are_both_full = link.is_full && self[place].is_full;
-            other != place && link.is_live() && !link.draining && !link.is_busy && !are_both_full
+            other != place && link.is_live() && !link.draining && link.shares.has_room()
         };
         let rank = |&(_, link): &(usize, &Link)| (link.weight > 0, claim(trace, link.id, FULL_WEIGHT));
         self.iter().enumerate().filter(is_idle).max_by_key(rank).map(|(other, _)| other)
@@ -204,42 +199,13 @@ impl Links {
         link.draining && self.iter().any(|other| other.is_live() && !other.draining)
     }
 
-    pub fn is_any_slow(&self) -> bool {
-        self.iter().any(|link| link.up && (link.is_busy || link.weight < FULL_WEIGHT / 2))
-    }
-
-    /// Whether a trace that was offered to it so long ago is better off with another coordinator.
-    pub fn should_leave(&self, link: &Link, trace: TraceId, offered_for_ms: u64) -> bool {
-        self.has_lost(link, trace) || offered_for_ms < MOVABLE_FOR_MS && self.spills(link, trace)
-    }
-
-    /// Whether the coordinator has pulled and pinned the trace, and can store it in time. Such a trace spends seconds in the
-    /// wait for a first export, and moving it would double its whole cost.
-    pub fn is_well_into(&self, place: usize, pin: &Pin, was_called: bool, now_ms: u64) -> bool {
-        let has_begun = pin.subscription(place).is_some_and(|at| pin.subscriptions[at].ticket != Subscription::QUEUED);
-        let is_old = pin.asked.is_some_and(|asked| now_ms >= asked.since_ms + MOVABLE_FOR_MS);
-        has_begun && self[place].weight >= KEEPS_ITS_TRACES && (is_old || was_called)
-    }
-
-    /// It has under half its weight, and the trace belongs to a coordinator with more. A smaller cut moves only new
-    /// traces, since a coordinator that is a little slow finishes its own sooner than another could begin them. A full
-    /// coordinator would only queue them again, so it takes them only from one that has no weight at all.
+    /// It is out of touch with the store or the hosts while another is not, or it cannot keep the trace while another has room.
     pub fn has_lost(&self, link: &Link, trace: TraceId) -> bool {
-        let claim = |link: &Link| claim(trace, link.id, link.weight);
-        let is_better = |other: &Link| {
-            other.weight > link.weight && claim(other) > claim(link) && (!other.is_full || link.weight == 0)
-        };
-        link.weight < FULL_WEIGHT / 2 && self.iter().any(|other| other.is_live() && !other.draining && is_better(other))
-    }
-
-    /// It is the trace's first choice and busy, and the second has room. Trying no third keeps a whole tier's traces from
-    /// falling on its one idle coordinator.
-    fn spills(&self, link: &Link, trace: TraceId) -> bool {
-        let claim = |link: &&Link| claim(trace, link.id, link.weight);
-        let others = || self.iter().filter(|other| other.id != link.id && other.is_live() && !other.draining);
-        let is_second_and_free =
-            |next: &Link| !next.is_busy && !next.is_full && next.weight > 0 && claim(&next) < claim(&link);
-        link.is_busy && others().max_by_key(claim).is_some_and(is_second_and_free)
+        let mut others = self.iter().filter(|other| other.is_live() && !other.draining && other.weight > 0);
+        match link.weight {
+            0 => others.next().is_some(),
+            _ => !link.shares.kept.has(trace) && others.any(|other| other.shares.has_room()),
+        }
     }
 
     /// A subscriber that the pin can count on for its release.
@@ -405,8 +371,7 @@ impl Agent {
 
     /// How long a connected coordinator has been silent. Its subscriptions keep their pins until the caller hangs up.
     pub fn silent_for_ms(&self, link: usize) -> Option<u64> {
-        let link = &self.links[link];
-        link.silent_ms.filter(|_| link.up).map(|since_ms| self.now.ms.saturating_sub(since_ms))
+        self.links[link].silent_since_ms().map(|since_ms| self.now.ms.saturating_sub(since_ms))
     }
 
     /// The same, or how long a relieved coordinator has kept pins here.
@@ -430,10 +395,15 @@ impl Agent {
     /// roll and passing on tables, so those are none. Returns whether the link is up.
     pub(super) fn heard(&mut self, place: usize, message: &ToAgent) -> bool {
         let link = &mut self.links[place];
-        use ToAgent::{Beat, Busy, Full, Ping, RollCall, Shedding, Tier};
-        if link.up && !matches!(message, Ping | RollCall(_) | Tier(_) | Busy(_) | Full(_) | Shedding(_) | Beat { .. }) {
+        use ToAgent::{Beat, Busy, Full, Ping, RollCall, Shares, Shedding, Tier};
+        if link.up
+            && !matches!(
+                message,
+                Ping | RollCall(_) | Tier(_) | Busy(_) | Full(_) | Shedding(_) | Shares(_) | Beat { .. }
+            )
+        {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
-            link.lateness.note_answer(link.is_full, self.now.ms);
+            link.lateness.note_answer(!link.shares.has_room(), self.now.ms);
             if link.silent_ms.take().is_some() {
                 link.woke_ms = Some(self.now.ms);
                 self.pins.touch_all();

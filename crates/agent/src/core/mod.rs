@@ -385,17 +385,17 @@ impl Agent {
                 self.links[link].draining = true;
                 self.pins.touch_all();
             }
-            ToAgent::Busy(is_busy) => {
-                self.links[link].is_busy = is_busy;
-                self.pins.touch_offered_soon();
-            }
-            ToAgent::Full(is_full) => {
-                self.links[link].is_full = is_full;
+            ToAgent::Shares(shares) => {
+                let former = std::mem::replace(&mut self.links[link].shares, shares);
                 // Orphans that have backed off are on offer to nobody.
-                if is_full { self.pins.touch_offered_soon() } else { self.pins.touch_all() }
+                if shares.has_room() && !former.has_room() {
+                    self.pins.touch_all();
+                } else if shares.kept < former.kept {
+                    self.pins.touch_offered_soon();
+                }
             }
+            ToAgent::Busy(_) | ToAgent::Full(_) | ToAgent::Shedding(_) => {}
             ToAgent::OffersRead(offers) => self.links[link].window.note_read(offers),
-            ToAgent::Shedding(from) => self.links[link].shed_from = from,
             ToAgent::Rejected(_) | ToAgent::Superseded => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
             ToAgent::Pong

@@ -32,17 +32,16 @@ enum Standing {
     Stands { link: usize, is_leaving: bool },
     /// Its coordinator has not answered in time, and this other one is idle.
     Unheeded { second: usize, leaves: Option<usize> },
-    /// There is none, or it must be made again. The coordinator that it `leaves` for being slow is told so.
+    /// There is none, or it must be made again. The coordinator that it `leaves` for being out of touch or too slow is told so.
     Lapsed { leaves: Option<usize> },
 }
 
 impl Links {
-    fn standing(&self, pin: &Pin, was_called: bool, now_ms: u64) -> Standing {
+    fn standing(&self, pin: &Pin, now_ms: u64) -> Standing {
         let Some(offered) = pin.offered else { return Standing::Lapsed { leaves: None } };
         let has_ended = |timer| pin.due_ms(timer).is_some_and(|due_ms| due_ms <= now_ms);
         let (place, link) = (usize::from(offered.link), &self[usize::from(offered.link)]);
-        let is_leaving = !self.is_well_into(place, pin, was_called, now_ms)
-            && self.should_leave(link, pin.trace, now_ms - offered.at_ms);
+        let is_leaving = self.has_lost(link, pin.trace);
         let leaves = is_leaving.then_some(place);
         let is_first = Some(offered.at_ms) < pin.due_ms(Timer::SecondOffer);
         if is_first
@@ -132,10 +131,8 @@ impl Agent {
     /// Makes an offer, unless one stands that has all of the pin's triggers.
     fn keep_on_offer(&mut self, hash: u64) -> Option<u64> {
         let (pin, now_ms) = (self.pins.get(hash)?, self.now.ms);
-        // The look-up misses the cache, and matters only while some coordinator is slow.
-        let was_called = self.links.is_any_slow() && self.was_called(hash);
         let (trace, is_late_work) = (pin.trace, pin.is_late_work());
-        let standing = self.links.standing(pin, was_called, now_ms);
+        let standing = self.links.standing(pin, now_ms);
         let second_ms = pin.due_ms(Timer::SecondOffer).filter(|&due_ms| now_ms < due_ms);
         let (second, leaves) = match standing {
             Standing::Stands { is_leaving, .. } if pin.pending.iter().all(|pending| pending.offered) => {
@@ -151,7 +148,7 @@ impl Agent {
         };
         let caller = if is_late_work { self.roll_caller(hash, trace) } else { None };
         let pin = self.pins.get_mut(hash)?;
-        let owner = second.or(caller).or_else(|| self.links.owner(trace, Some(pin), was_called, now_ms));
+        let owner = second.or(caller).or_else(|| self.links.owner(trace, Some(pin), now_ms));
         let Some(owner) = owner.filter(|&owner| self.links[owner].is_live()) else {
             // A silent coordinator keeps its offer while no other can take it. If it is only behind, it has the offer, and
             // a repeat of its whole queue would silence it again.
@@ -163,7 +160,7 @@ impl Agent {
         let pin = self.pins.get(hash)?;
         let backoff = || self.links.backoff_until_ms(owner, pin, self.was_called(hash));
         let until_ms =
-            self.links[owner].is_overloaded(now_ms).then(backoff).flatten().max(self.handover_ms(pin, owner));
+            self.links[owner].is_overloaded(now_ms).then(backoff).flatten().max(self.handover_ms(hash, pin, owner));
         if Some(now_ms) < until_ms {
             return until_ms;
         }
@@ -200,15 +197,13 @@ impl Agent {
         pin.read_up(&mut self.pool, self.now);
         if pin.pending.iter().any(|pending| !pending.offered) {
             // A new trigger may raise the rank of the other hosts' pins.
-            pin.paced = None;
             pin.informed.clear();
         }
         pin.informed.add(owner);
-        let is_pinned = pin.paced.is_some();
         let mut offer = |reason, since_ms: u64| {
             let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
             let crumbs = pin.learnt.crumbs[..].into();
-            let offer = Offer { trace: pin.trace, reason, waited_ms, is_pinned, crumbs, made_at_ms: now_ms };
+            let offer = Offer { trace: pin.trace, reason, waited_ms, is_pinned: false, crumbs, made_at_ms: now_ms };
             self.links[owner].out.push(ToCoordinator::Offer(Box::new(offer)));
             self.links[owner].window.note_sent();
         };

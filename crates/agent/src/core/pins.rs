@@ -196,7 +196,7 @@ impl Pins {
 
     /// Holds a little before [`Self::has_room_to_wait`] ceases to.
     pub fn is_crowded(&self) -> bool {
-        self.charged > self.budget / 8 * 5
+        self.charged > self.budget / 8 * 5 || self.carried.iter().sum::<usize>() > self.most_carried / 8 * 3
     }
 
     /// Makes room for `charge` by giving up pins of a lower rank than `rank`, other than `spared`.

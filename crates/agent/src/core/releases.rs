@@ -42,7 +42,6 @@ impl Agent {
         }
         self.links[link].outstanding -= usize::from(ended.is_some());
         pin.informed.clear();
-        pin.paced = None;
         if pin.late.released_ms.is_some() || matches!(outcome, Outcome::Stored { .. } | Outcome::Refused { .. }) {
             pin.late.released_ms = Some(self.now.ms);
         }

@@ -226,7 +226,7 @@ impl Agent {
 
     /// Hosts spread their reports over the coordinators as traces are spread.
     pub(super) fn status_link(&self) -> Option<usize> {
-        let owner = self.links.owner(TraceId::from(u128::from(self.host.0)), None, false, u64::MAX);
+        let owner = self.links.owner(TraceId::from(u128::from(self.host.0)), None, u64::MAX);
         owner.filter(|&link| self.links[link].is_live())
     }
 

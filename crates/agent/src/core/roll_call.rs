@@ -31,7 +31,6 @@ impl Agent {
         let batches = groups.iter().flat_map(|group| Class::ALL.into_iter().zip(group));
         for (class, batch) in batches.filter(|(_, batch)| !batch.is_empty()) {
             for (place, called) in self.pool.sift(batch) {
-                self.note_named(link, call, called);
                 if self.has_news(link, called, call.since_ms) {
                     answer.hits.push(before + place);
                     let found = self.find(called);
@@ -50,7 +49,6 @@ impl Agent {
         } else {
             answer.declined_at_ms = self.declined_ms;
         }
-        self.take_pace(link, call);
         answer.has_kept_accepted_watches = self.has_kept_accepted_watches();
         self.answer_for_notes(link, call, &mut answer);
         let horizon_ms = self.settings.horizon_ms;
@@ -86,7 +84,11 @@ impl Agent {
                 // Late work must still be offered when the hold has ended.
                 let is_watched = self.ending(hash).is_some() || self.was_called(hash);
                 let held = (!is_watched).then_some(Hold { link: link as u16, until_ms: self.now.ms + HOLD_MS });
-                self.pins.get_mut(hash).expect("it was just pinned").held = held;
+                let pin = self.pins.get_mut(hash).expect("it was just pinned");
+                pin.held = held;
+                if pin.subscription(link).is_none() {
+                    pin.asked.iter_mut().for_each(|asked| asked.queued_ms = self.now.ms);
+                }
                 self.pins.raise(hash, rank);
             }
         }

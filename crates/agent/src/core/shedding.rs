@@ -1,15 +1,14 @@
-//! Refusing slow triggers on the host where they fire, when their coordinator says that it would refuse them.
+//! Refusing triggers on the host where they fire, when no coordinator has time for them.
 //!
 //! Such a refusal costs no pin and no offer, so a slowdown that flags every request leaves the coordinators their time.
 
 use backtrail_model::{Cause, Class, Rank, TraceId};
 
 use super::Agent;
-use super::links::Links;
 
 /// Kinds that share a place share one turn.
 const KINDS: usize = 256;
-/// Each kind of slow trace is offered this often at least, so that the coordinator can favour a rare one.
+/// Each kind of trace is offered this often at least, so that the coordinator can favour a rare one.
 const KIND_TURN_MS: u64 = 10_000;
 
 /// When each kind's next turn comes.
@@ -33,31 +32,20 @@ impl KindTurns {
     }
 }
 
-impl Links {
-    /// Whether half of the tier has room, by weight. The weights will then move a flooded coordinator's traces there.
-    fn has_room(&self) -> bool {
-        let (mut roomy, mut all) = (0, 0);
-        for link in self.iter().filter(|link| link.is_live() && !link.draining) {
-            all += u32::from(link.weight);
-            roomy += if link.is_full || link.shed_from.is_some() { 0 } else { u32::from(link.weight) };
-        }
-        roomy > 0 && 2 * roomy >= all
-    }
-}
-
 impl Agent {
     /// Whether to refuse a new trigger here. A trace that some coordinator has already taken up is never shed.
     pub(super) fn sheds(&mut self, trace: TraceId, hash: u64, class: Class, cause: &Cause) -> bool {
-        if cause.is_baseline() && self.links.iter().any(|link| link.is_full || link.shed_from.is_some()) {
-            return true;
-        }
-        if cause.rank(class) > Rank::Slow || self.links.iter().all(|link| link.shed_from.is_none()) {
+        if self.links.iter().all(|link| link.shares.has_room()) {
             return false;
         }
-        let owner = self.links.owner(trace, None, false, self.now.ms);
-        let is_unwanted =
-            owner.and_then(|link| self.links[link].shed_from).is_some_and(|from| trace.shed_rank() >= from);
+        let (rank, owner) = (cause.rank(class), self.links.owner(trace, None, self.now.ms));
+        let Some(shares) = owner.map(|link| self.links[link].shares) else { return cause.is_baseline() };
         let is_taken_up = || self.pins.get(hash).is_some() || self.ending(hash).is_some() || self.was_called(hash);
-        is_unwanted && !self.links.has_room() && !is_taken_up() && !self.kind_turns.take(cause.kind(), self.now.ms)
+        // No slow trace has a turn while errors are refused.
+        let has_turns = shares.highest_shed() <= Some(rank.max(Rank::Slow));
+        cause.is_baseline()
+            || !shares.of(rank).has(trace)
+                && !is_taken_up()
+                && !(has_turns && self.kind_turns.take(cause.kind(), self.now.ms))
     }
 }

@@ -1,66 +1,66 @@
-//! What the store's commits show, and the *window* that follows while the store is the bottleneck.
+//! The window on the seals that are on their way to the store.
 //!
-//! The store gets a trace an export delay after it began, so a limit that answered to commit delay would swing with that
-//! period. The window instead counts every trace that has begun, and holds what the store can commit in time.
-//! See journal/three-bounds-on-admission.md.
+//! A trace's pack is sent an export delay after its pull, so an overload shows here only once seconds of it have been admitted.
+//! Seals that wait in this queue can still give way to errors, or be refused. Those that the store's client has cannot.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
+use backtrail_model::{Attempt, Class, Rank, Seal, Ticket, TraceId, Trigger};
+use foldhash::HashMap;
+use slab::Slab;
+
+use super::mean::{Rate, follow, seconds};
+use super::{Place, Queue};
 use crate::fleet::quantile;
-use crate::time::{Instant, Micros, millis};
+use crate::time::{DELIVERY, Instant, Micros, millis};
 
-/// A loaded store that keeps up takes up to a second over a commit.
-const TARGET: Micros = millis(1_200);
-/// The window holds what is committed in the export delay and this. It is over the target, so that a store which is still
-/// the bottleneck goes on showing that.
-const QUEUEING: Micros = millis(1_700);
-/// One period has only a pack or two, which may all be a slow shard's.
-const MEASURED_OVER: Micros = millis(2_000);
-/// Longer than a trace takes from its beginning to its commit. A window that followed a dip in the commits would begin
-/// fewer traces, and so make the next dip.
-const BEST_OVER: Micros = millis(10_000);
-/// A store that is slow at any load is still given this many traces.
-const LEAST_WINDOW: usize = 4_000;
-
-#[derive(Clone, Copy, Debug)]
-struct Period {
-    ended_at: Instant,
-    median: Micros,
-    count: usize,
-}
+/// Commits are *queued* once even the quickest quarter has taken this long, in so many periods in a row. A stalled shard delays
+/// only its own.
+const QUEUED: (Micros, u32) = (millis(300), 3);
+/// The window holds what is committed in this time: while commits are queued, and otherwise.
+const WINDOW: (Micros, Micros) = (millis(1_400), millis(6_000));
+/// It also holds what is committed in so many times a commit that no pack holds up.
+const UNQUEUED_COMMITS: i64 = 3;
+/// The least window: while this coordinator's link or CPU has a queue, and while only the store can have one. A store may be
+/// slow at any load.
+const LEAST: (usize, usize) = (400, 8_000);
+/// A seal that is unanswered for this long, and for so many usual commits, waits for a shard with no leader. It must hold up no
+/// other shard's.
+const STUCK_AFTER: (Micros, i64) = (millis(2_000), 4);
+/// The quickest sync of about so many shows how long a commit takes that no pack holds up.
+const SYNCS: usize = 4;
+/// A seal that has waited this long is late, whatever its place.
+const LONGEST_IN_TIME: Micros = millis(3_000);
+/// The store is *behind* while it has this much time's seals to commit, and one of them is as old.
+const BEHIND_BY: Micros = millis(700);
 
 #[derive(Debug, Default)]
 pub(crate) struct Commits {
-    /// How long each of this period's has taken.
-    pub samples: Vec<Micros>,
-    /// The recent ones that had a commit.
-    periods: VecDeque<Period>,
-    /// Over all of those.
+    waiting: Slab<(Place, Arc<Seal>)>,
+    queue: Queue,
+    /// The traces that have lately been offered to a peer too, and when.
+    withdrawn: HashMap<TraceId, Instant>,
+    /// When each unanswered seal was sent, and how many of them were sent at each recent time.
+    sent_at: HashMap<Ticket, Instant>,
+    recent: VecDeque<(Instant, usize)>,
+    in_window: usize,
+    answered: u64,
+    rate: Rate,
+    /// The same over a longer time, which outlasts a stall.
+    steady_per_s: f64,
+    /// How long each of this period's has taken, and the median of the last period that had one.
+    samples: Vec<Micros>,
     median: Micros,
-    count: usize,
-    /// The recent values of `count` with which the store was delayed.
-    delayed_counts: VecDeque<(Instant, usize)>,
+    queued_periods: u32,
+    pub is_queue_here: bool,
+    answered_at: Instant,
+    syncs: [Micros; SYNCS],
 }
 
 impl Commits {
-    /// Returns whether the period had a commit.
-    pub(crate) fn end_period(&mut self, now: Instant) -> bool {
-        let (median, count) = (quantile(&mut self.samples, 2), self.samples.len());
-        self.samples.clear();
-        self.periods.extend(median.map(|median| Period { ended_at: now, median, count }));
-        self.periods.retain(|period| now - period.ended_at < MEASURED_OVER);
-        let mut periods = Vec::from_iter(&self.periods);
-        periods.sort_unstable_by_key(|period| period.median);
-        self.count = periods.iter().map(|period| period.count).sum();
-        let mut quicker = 0;
-        let middle = periods.into_iter().find(|period| {
-            quicker += period.count;
-            2 * quicker >= self.count
-        });
-        self.median = middle.map_or(Micros::ZERO, |period| period.median);
-        self.delayed_counts.extend(self.is_store_delayed().then_some((now, self.count)));
-        self.delayed_counts.retain(|&(counted_at, _)| now - counted_at < BEST_OVER);
-        count > 0
+    pub(crate) fn per_s(&self) -> f64 {
+        self.rate.per_s
     }
 
     /// Zero if the store has committed nothing lately.
@@ -68,55 +68,114 @@ impl Commits {
         self.median
     }
 
-    pub(crate) fn is_store_delayed(&self) -> bool {
-        self.median > TARGET
+    pub(crate) fn dbg(&self) -> String {
+        format!("{} {:?}", self.in_window, self.syncs.map(|it| it.0 / 1000))
+    }
+    pub(crate) fn waiting(&self) -> usize {
+        self.waiting.len()
     }
 
-    /// The most traces that may have begun and not be stored.
-    pub(crate) fn window(&self, export_delay: Micros) -> usize {
-        let best = self.delayed_counts.iter().map(|&(_, count)| count).max().unwrap_or(0);
-        let in_time = best * (export_delay + QUEUEING).0 as usize / MEASURED_OVER.0 as usize;
-        if self.is_store_delayed() { in_time.max(LEAST_WINDOW) } else { usize::MAX }
+    /// A store that commits nothing is out, which shows nothing of its rate.
+    pub(crate) fn is_out(&self, now: Instant) -> bool {
+        now - self.answered_at > BEHIND_BY && self.recent.front().is_some_and(|oldest| now - oldest.0 > BEHIND_BY)
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::admission::PERIOD;
+    pub(crate) fn are_queued(&self) -> bool {
+        self.queued_periods >= QUEUED.1
+    }
 
-    /// A coordinator that could begin 300 traces in a period, each of which reaches the store 58 periods later. Returns
-    /// the traces that are committed in the second minute, and their longest commit.
-    fn run(least_commit: Micros, committed_in_a_period: impl Fn(i64) -> usize) -> (usize, Micros) {
-        let (mut commits, mut begun, mut taken) = (Commits::default(), VecDeque::new(), Vec::new());
-        for period in 0..1_200 {
-            let now = Instant::START + period * PERIOD;
-            let done = std::iter::from_fn(|| begun.pop_front_if(|sent_at| *sent_at + least_commit <= now));
-            commits.samples.extend(done.take(committed_in_a_period(period)).map(|sent_at: Instant| now - sent_at));
-            taken.extend(commits.samples.iter().copied().filter(|_| period >= 600));
-            commits.end_period(now);
-            let room = commits.window(millis(6_000)).saturating_sub(begun.len());
-            begun.extend(std::iter::repeat_n(now + 58 * PERIOD, room.min(300)));
+    pub(crate) fn is_behind(&self, now: Instant) -> bool {
+        let has_old = self.recent.front().is_some_and(|oldest| now - oldest.0 > BEHIND_BY);
+        let due = (self.in_window + self.waiting()) as f64;
+        self.are_queued() && has_old && due > self.rate.per_s * seconds(BEHIND_BY) && !self.is_out(now)
+    }
+
+    /// Slow traces may fill only half of it.
+    fn lowest_rank_to_send(&self) -> Option<Rank> {
+        let time = if self.are_queued() { WINDOW.0 } else { WINDOW.1 };
+        let least = if self.is_queue_here { LEAST.0 } else { LEAST.1 };
+        let unqueued = self.syncs.into_iter().min().unwrap_or_default();
+        let window = self.rate.per_s.max(self.steady_per_s) * seconds(time.max(UNQUEUED_COMMITS * unqueued));
+        [Rank::Related, Rank::Error].get(2 * self.in_window / (window as usize).max(least)).copied()
+    }
+
+    /// Returns the seal if it may leave at once. A correction always may.
+    pub(crate) fn push(&mut self, seal: Arc<Seal>, now: Instant) -> Option<Arc<Seal>> {
+        if seal.is_correction || (self.waiting.is_empty() && self.lowest_rank_to_send() == Some(Rank::Related)) {
+            return Some(self.send(seal, now));
         }
-        (taken.len(), taken.into_iter().max().unwrap())
+        let trigger = seal.triggers.iter().find(|it| it.class == seal.class && seal.base == 0);
+        let kind = trigger.map_or(0, |it| it.cause.kind());
+        // Such a seal is needed only if a host has died since it was pulled.
+        let is_spare = seal.base == 0 && self.withdrawn.remove(&seal.trace).is_some();
+        let (class, kind) = if is_spare { (Class::Slow, Trigger::RELATED) } else { (seal.class, kind) };
+        let place = Place { class, kind, since: now };
+        self.queue.push(place, self.waiting.insert((place, seal)));
+        None
     }
 
-    #[test]
-    fn a_store_that_is_offered_three_times_too_much_stays_busy_and_in_time() {
-        let (committed, longest) = run(millis(300), |_| 100);
-        assert!(committed == 60_000 && longest < millis(3_000), "{committed} {longest:?}");
+    /// The next waiting seal, if the window has room for it.
+    pub(crate) fn pop(&mut self, now: Instant) -> Option<Arc<Seal>> {
+        let seat = self.queue.next(self.lowest_rank_to_send()?, now - LONGEST_IN_TIME, false)?;
+        let seal = self.remove(seat);
+        Some(self.send(seal, now))
     }
 
-    #[test]
-    fn a_store_that_is_slow_at_any_load_is_given_the_whole_load() {
-        for ms in [1_300, 1_600, 2_000] {
-            let (committed, _) = run(millis(ms), |_| usize::MAX);
-            assert!(committed >= 175_000, "{committed} of 180,000 with commits of {ms} ms");
+    /// Takes out the first revisions, of this rank or lower, that have waited since before then.
+    pub(crate) fn take_overdue(&mut self, highest: Rank, before: Instant) -> Vec<Attempt> {
+        let mut overdue = self.queue.overdue(highest, before);
+        overdue.retain(|&seat| self.waiting[seat].1.base == 0 && self.waiting[seat].1.class <= highest.class());
+        overdue.into_iter().map(|seat| self.remove(seat).attempt).collect()
+    }
+
+    fn remove(&mut self, seat: usize) -> Arc<Seal> {
+        let (place, seal) = self.waiting.remove(seat);
+        self.queue.remove(place, seat);
+        seal
+    }
+
+    fn send(&mut self, seal: Arc<Seal>, now: Instant) -> Arc<Seal> {
+        self.sent_at.insert(seal.attempt.ticket, now);
+        match self.recent.back_mut() {
+            Some((at, count)) if *at == now => *count += 1,
+            _ => self.recent.push_back((now, 1)),
         }
+        self.in_window += 1;
+        seal
     }
 
-    #[test]
-    fn a_store_that_stalls_for_a_second_now_and_then_holds_nothing_back() {
-        assert_eq!(run(millis(300), |period| if period % 50 < 10 { 0 } else { 450 }).0, 180_000);
+    pub(crate) fn note_withdrawn(&mut self, trace: TraceId, now: Instant) {
+        self.withdrawn.insert(trace, now);
+    }
+
+    pub(crate) fn note_sync(&mut self, took: Micros) {
+        self.syncs.rotate_left(1);
+        self.syncs[0] = took;
+    }
+
+    pub(crate) fn note_answer(&mut self, ticket: Ticket, now: Instant) {
+        let Some(sent_at) = self.sent_at.remove(&ticket) else { return };
+        if let Ok(place) = self.recent.binary_search_by_key(&sent_at, |&(at, _)| at) {
+            (self.recent[place].1, self.in_window) = (self.recent[place].1 - 1, self.in_window - 1);
+        }
+        (self.answered, self.answered_at) = (self.answered + 1, now);
+        self.samples.push(now - sent_at);
+    }
+
+    pub(crate) fn end_period(&mut self, elapsed: Micros, now: Instant) {
+        self.rate.note(self.answered, elapsed);
+        follow(&mut self.steady_per_s, self.rate.per_s, elapsed, LONGEST_IN_TIME);
+        let former = if now - self.answered_at < STUCK_AFTER.0 { self.median } else { Micros::ZERO };
+        self.median = quantile(&mut self.samples, 2).unwrap_or(former);
+        if let Some(quick) = quantile(&mut self.samples, 4) {
+            self.queued_periods = if quick > QUEUED.0 { self.queued_periods.saturating_add(1) } else { 0 };
+        }
+        self.samples.clear();
+        self.withdrawn.retain(|_, &mut at| now - at < DELIVERY);
+        // While the store answers nothing at all, further seals are better off in the queue.
+        let stuck_before = self.answered_at - STUCK_AFTER.0.max(STUCK_AFTER.1 * self.median);
+        while let Some((_, count)) = self.recent.pop_front_if(|&mut (at, count)| count == 0 || at < stuck_before) {
+            self.in_window -= count;
+        }
     }
 }

@@ -1,32 +1,27 @@
-//! Admission: a [`Limit`] on what is being pulled, a window that follows the store's [`Commits`], and one order,
-//! the [`Queue`]'s, for the traces that must wait.
+//! Admission. A coordinator learns its [`Capacity`], and tells agents which shares of the trace IDs fit into it.
 //!
-//! A trace that waits is pinned on every host by its fingerprint, so only its bytes are delayed. It is refused only when
-//! the queue has no [`Room`], the budget for such [`Holds`] is spent, or a host has no room for its pin. In a [`Flood`] the agents
-//! refuse slow traces before they can wait, as [`Shedding`] tells them.
+//! Two windows keep the work under way short: one on the [`Pulls`], and one on the [`Commits`]. A trace that waits for either does
+//! so in a [`Queue`], and stays pinned on every host. See journal/one-rule-for-admission.md.
 
 mod admitted;
+mod capacity;
 mod commits;
-mod crowding;
-mod flood;
 mod holds;
-mod limit;
+mod mean;
 mod offers;
+mod pulls;
 mod queue;
 mod ramp;
-mod room;
-mod shedding;
-mod walks;
 
 pub(crate) use admitted::Admitted;
+pub use capacity::Bottleneck;
+pub(crate) use capacity::{Arrivals, Capacity, LONGEST_WAIT_IN_A_FLOOD, Load};
 pub(crate) use commits::Commits;
-pub(crate) use crowding::Crowding;
-pub(crate) use flood::{Arrivals, Demand, Flood};
 pub(crate) use holds::{HOLD_AFTER, Holds, RENEW_HOLDS_EVERY, most_held};
-pub(crate) use limit::{Limit, Load, PERIOD, walk_time};
 pub(crate) use offers::Offers;
+pub(crate) use pulls::Pulls;
 pub(crate) use queue::{Admission, Place, Queue, Seat};
 pub(crate) use ramp::Ramp;
-pub(crate) use room::{Drain, Room};
-pub(crate) use shedding::Shedding;
-pub(crate) use walks::Walks;
+
+/// Admission is reviewed this often.
+pub(crate) const PERIOD: crate::time::Micros = crate::time::millis(100);

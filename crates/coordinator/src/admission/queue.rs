@@ -1,8 +1,8 @@
 //! The traces that wait their turn, in one order: by class, then those that can still be in time, then in turns between
 //! kinds. Related traces come after every class.
 //!
-//! Errors of a kind go oldest first while all can be in time, so that a burst makes none late. Once one cannot, they go
-//! newest first, so that only the excess is late. Slow traces always do, since one that begins at once needs no hold.
+//! A kind's traces go oldest first while all can be in time, so that a burst or a failover makes none late. Once one cannot, they go
+//! newest first, so that only the excess is late.
 //!
 //! Refusal starts from the other end: the lowest class, a kind with at least its share of that class, then the ID's hash.
 
@@ -11,10 +11,8 @@ use std::ops::Bound;
 
 use backtrail_model::{Class, Rank, TraceId, Trigger};
 
-use crate::time::{DEADLINE, Instant, LONG_AGO, Micros, NEVER};
+use crate::time::{Instant, LONG_AGO, NEVER};
 
-/// A trace that has waited no longer than this can still be stored in time, since its wait for a first export is over.
-const LONGEST_IN_TIME: Micros = DEADLINE;
 /// The last tenth of the room is shared out by the hash of the ID. Most refusals are then of new offers, which cost
 /// nothing, and few are of traces that hosts have already pinned.
 const RATIONED_SHARE: usize = 10;
@@ -100,18 +98,18 @@ impl Queue {
         kinds.len -= 1;
     }
 
-    /// The trace whose turn it is, unless its rank is under `lowest`. The caller removes it.
-    pub(crate) fn next(&mut self, lowest: Rank, now: Instant) -> Option<Seat> {
-        let is_urgent = self.len_from(Rank::Error) > 0;
+    /// The trace whose turn it is, unless its rank is under `lowest`. The caller removes it. Only traces from after `in_time_from`
+    /// can be in time. Where `are_too_many` slow traces wait, the newest goes first, since one that begins at once needs no hold.
+    pub(crate) fn next(&mut self, lowest: Rank, in_time_from: Instant, are_too_many: bool) -> Option<Seat> {
+        let in_order_from = if are_too_many && self.len_from(Rank::Error) == 0 { NEVER } else { in_time_from };
         let kinds = self.0[lowest as usize..].iter_mut().rfind(|kinds| kinds.len > 0)?;
-        let in_order_from = if is_urgent { now - LONGEST_IN_TIME } else { NEVER };
-        kinds.next_newer_than(now - LONGEST_IN_TIME, in_order_from).or_else(|| kinds.next_newer_than(LONG_AGO, NEVER))
+        kinds.next_newer_than(in_time_from, in_order_from).or_else(|| kinds.next_newer_than(LONG_AGO, NEVER))
     }
 
-    /// The share of a common kind's slow traces that [`Self::admit`] takes.
-    pub(crate) fn slow_share(&self, free: usize, room: usize) -> f64 {
-        let free = free + self.0[Rank::Related as usize].len;
-        (free as f64 / room.div_ceil(RATIONED_SHARE).max(1) as f64).min(1.0)
+    /// The traces of this rank or lower that have waited since before then.
+    pub(crate) fn overdue(&self, highest: Rank, before: Instant) -> Vec<Seat> {
+        let queues = self.0[..=highest as usize].iter().flat_map(|kinds| kinds.queues.values());
+        queues.flat_map(|queue| queue.range(..(before, 0))).map(|&(_, seat)| seat).collect()
     }
 
     /// Decides on a new trace, when `free` of `room` places are left.
@@ -142,6 +140,8 @@ impl Queue {
 mod tests {
     use super::*;
 
+    use crate::time::{DEADLINE, Micros};
+
     const ROOM: usize = 1000;
 
     /// Offers each (class, kind, traces a step) for 2,000 steps of 100 ms and serves ten a step. Returns for each how many were
@@ -166,7 +166,7 @@ mod tests {
                 }
             }
             for _ in 0..10 {
-                let Some(seat) = queue.next(Rank::Related, since) else { break };
+                let Some(seat) = queue.next(Rank::Related, since - DEADLINE, true) else { break };
                 let (place, source) = places[seat];
                 queue.remove(place, seat);
                 counts[source].0 += u64::from(place.since == since);
@@ -202,8 +202,8 @@ mod tests {
             let mut queue = Queue::default();
             queue.push(Place { class: Class::Error, kind: 1, since: Instant::START }, 0);
             queue.push(Place { class: Class::Slow, kind: 1, since: Instant::START + DEADLINE / 2 }, 1);
-            assert_eq!(queue.next(Rank::Related, now), Some(0));
-            assert_eq!(queue.next(Rank::Error, now), Some(0));
+            assert_eq!(queue.next(Rank::Related, now - DEADLINE, true), Some(0));
+            assert_eq!(queue.next(Rank::Error, now - DEADLINE, true), Some(0));
         }
     }
 
@@ -211,8 +211,8 @@ mod tests {
     fn a_burst_of_errors_that_can_all_be_in_time_is_not_overtaken_by_later_ones() {
         let mut queue = Queue::default();
         (0..3).for_each(|seat| queue.push(Place { class: Class::Error, kind: 1, since: Instant(seat as i64) }, seat));
-        assert_eq!(queue.next(Rank::Related, Instant::START + LONGEST_IN_TIME - Micros(1)), Some(0));
-        assert_eq!(queue.next(Rank::Related, Instant::START + LONGEST_IN_TIME), Some(2));
+        assert_eq!(queue.next(Rank::Related, Instant::START - Micros(1), true), Some(0));
+        assert_eq!(queue.next(Rank::Related, Instant::START, true), Some(2));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! How quickly the work in hand may rise.
 //!
-//! The [`Limit`](super::Limit) rests far above what is in use, and learns of a queue only half a second after it has formed.
+//! The window on [`Pulls`](super::Pulls) rests far above what is in use, and learns of a queue only half a second after it has formed.
 //! A failover brings seconds of traces at once, which would all have begun by then. See journal/collapse-after-a-failover.md.
 
 /// The work in hand may be this many times its recent mean.
@@ -22,6 +22,6 @@ impl Ramp {
     }
 
     pub(crate) fn bytes(&self, memory: u64) -> u64 {
-        (HEADROOM * self.mean_bytes).max(memory / LEAST_SHARE).max(1)
+        (HEADROOM * self.mean_bytes).clamp(memory / LEAST_SHARE, memory / 2).max(1)
     }
 }

@@ -90,12 +90,9 @@ impl Coordinator {
             (self.tier.version > 0).then(|| ToAgent::Tier(self.tier.clone())),
             Some(self.common.cluster_version).filter(|&it| it > Version::FIRST).map(ToAgent::ClusterVersion),
             self.is_draining.then_some(ToAgent::Draining),
-            self.shedding.shed_from().map(|from| ToAgent::Shedding(Some(from))),
+            Some(self.capacity.shares()).filter(|shares| !shares.has_room()).map(ToAgent::Shares),
         ];
-        news.into_iter()
-            .chain(self.crowding.greeting())
-            .flatten()
-            .for_each(|message| self.common.fleet.send(host, message));
+        news.into_iter().flatten().for_each(|message| self.common.fleet.send(host, message));
     }
 
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
@@ -104,9 +101,7 @@ impl Coordinator {
             ToCoordinator::RollAnswer(_) | ToCoordinator::Goodbye(_) if fleet[host].is_rewound() => {}
             ToCoordinator::RollAnswer(mut answer) => {
                 fleet[host].note_answer(&answer, *now);
-                if answer.is_crowded {
-                    self.room.note_crowded_host(*now);
-                }
+                fleet[host].is_crowded = answer.is_crowded;
                 match answer.round >= RollCall::INHERITED {
                     true if answer.round >= Latecomers::FIRST_ROUND => {
                         self.latecomers.take_answer(&fleet[host], &answer, &mut rounds.rulings, *now)

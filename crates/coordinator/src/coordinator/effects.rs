@@ -34,10 +34,14 @@ impl Coordinator {
     pub(super) fn apply_output(&mut self, number: usize, output: &mut Output, assumed: Assumed) {
         let Common { settings, fleet, rounds, now, .. } = &mut self.common;
         self.names.note_seals(&output.to_store, settings.cluster_key, &self.merger);
-        self.parts[number].committing +=
-            output.to_store.iter().filter(|request| matches!(request, StoreRequest::Seal(_))).count() as u64;
-        self.to_store.append(&mut output.to_store);
-        self.commits.samples.append(&mut output.commits);
+        for request in output.to_store.drain(..) {
+            let StoreRequest::Seal(seal) = request else {
+                self.to_store.push(request);
+                continue;
+            };
+            self.parts[number].committing += 1;
+            self.to_store.extend(self.commits.push(seal, *now).map(StoreRequest::Seal));
+        }
         let mut has_missed_a_loss = None;
         for effect in output.effects.drain(..) {
             match effect {
@@ -82,6 +86,7 @@ impl Coordinator {
                 Effect::AwaitExport(trace, until) => self.absences.await_export(trace, until),
                 Effect::Revisit(trace, revisit) => self.absences.put_off(trace, revisit, *now),
                 Effect::Unanswered(query, trace) => self.unanswered.push((query, trace)),
+                Effect::Withdrawn(trace) => self.commits.note_withdrawn(trace, *now),
                 Effect::Refusal(refusal) => self.report.add_refusal(refusal),
                 Effect::Manual(trigger, outcome) => self.report.manual_outcomes.push((trigger, outcome)),
                 Effect::PutBack(trigger) => self.report.put_back(trigger),

@@ -1,7 +1,6 @@
 //! The coordinator's decisions, as a state machine with no I/O and no clock.
 
 mod agents;
-mod delay;
 mod drafts;
 mod effects;
 mod hosts_clock;
@@ -22,13 +21,12 @@ use backtrail_rules::Merger;
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{StoreReply, StoreRequest, Synced};
 
-use self::delay::Delay;
 pub(crate) use self::inquiries::Member;
 use self::names::Names;
 use self::report::Report;
 use self::turns::Berth;
 pub use self::turns::{Done, Job};
-use crate::admission::{Commits, Crowding, Flood, Limit, Room, Shedding, Walks};
+use crate::admission::{Capacity, Commits, Pulls};
 use crate::fleet::{Absences, EntryTracker, Inherited, LinkAction, Links, Rounds};
 use crate::ids::{LinkId, MOST_PARTS, part_of_ticket, part_of_trace};
 use crate::part::{Errand, MAX_SLOTS};
@@ -51,17 +49,12 @@ pub struct Coordinator {
     was_blocked: bool,
     links: Links,
     last_reads: unheard::LastReads,
-    limit: Limit,
-    walks: Walks,
-    room: Room,
-    flood: Flood,
-    shedding: Shedding,
+    capacity: Capacity,
+    pulls: Pulls,
     commits: Commits,
-    delay: Delay,
     tier: Arc<Tier>,
     /// Its own, in that table.
     weight: u8,
-    crowding: Crowding,
     absences: Absences,
     inherited: Inherited,
     entries: EntryTracker,
@@ -98,22 +91,17 @@ impl Coordinator {
             newcomers: Default::default(),
             latecomers: crate::fleet::Latecomers::new(settings.sealer),
             answers: None,
-            limit: Limit::new(settings.memory),
             common: Common { rounds: Rounds::new(&settings), settings, ..Common::default() },
             jobs: Vec::new(),
             lend_at: Instant::START,
             was_blocked: false,
             links: Links::default(),
             last_reads: Default::default(),
-            walks: Walks::default(),
-            room: Room::default(),
-            flood: Flood::default(),
-            shedding: Shedding::default(),
+            capacity: Capacity::default(),
+            pulls: Pulls::default(),
             commits: Commits::default(),
-            delay: Delay::default(),
             tier: Arc::default(),
             weight: 0,
-            crowding: Crowding::default(),
             absences: Absences::default(),
             inherited: Inherited::default(),
             entries: EntryTracker::default(),
@@ -133,11 +121,14 @@ impl Coordinator {
         Stats {
             links: self.links.len() as u64,
             hosts: self.common.fleet.len() as u64,
-            limit_bytes: self.limit.bytes(),
-            is_shedding: self.common.now - self.refused_at < SILENCE || self.shedding.shed_from().is_some(),
-            round_trip_us: self.limit.round_trip().0 as u64,
+            pull_window: self.pulls.window(),
+            waiting_seals: self.commits.waiting() as u64,
+            capacity: self.capacity.per_s().unwrap_or_default() as u64,
+            bottleneck: self.capacity.bottleneck(),
+            shares: self.capacity.shares(),
+            is_shedding: self.common.now - self.refused_at < SILENCE || self.is_flooded(),
+            round_trip_us: self.pulls.round_trip().0 as u64,
             commit_us: self.commits.median().0 as u64,
-            delay_us: self.delay.expected().0 as u64,
             weight: self.weight.into(),
             notes: self.common.rounds.notebook.notes,
             narrowed: self.common.rounds.notebook.narrowed,
@@ -199,7 +190,11 @@ impl Coordinator {
 
     /// Whether traces wait, or soon will, so that CPU is worth more than bytes or promptness.
     pub fn is_hurried(&self) -> bool {
-        self.stats.backlog > 0 || self.limit.is_near_target() || self.flood.is_shedding()
+        self.stats.backlog > 0 || self.pulls.are_hosts_late() || self.is_flooded()
+    }
+
+    fn is_flooded(&self) -> bool {
+        self.capacity.shares().highest_shed().is_some()
     }
 
     /// Sends new offers to other coordinators, before a clean stop.
@@ -211,6 +206,13 @@ impl Coordinator {
     /// The roster is taken here, and the rest is passed to the part of its trace.
     pub fn handle_store(&mut self, now: Duration, reply: StoreReply) {
         self.set_time(now);
+        if let StoreReply::Seal { attempt, .. } = reply {
+            self.commits.note_answer(attempt.ticket, self.common.now);
+        }
+        self.take_reply(reply);
+    }
+
+    fn take_reply(&mut self, reply: StoreReply) {
         let part = match reply {
             StoreReply::Sync(synced) => return self.handle_synced(*synced),
             StoreReply::Ruled(serial) => return self.common.rounds.rulings.acknowledge(serial),
@@ -240,6 +242,7 @@ impl Coordinator {
     fn handle_synced(&mut self, synced: Synced) {
         let Synced { unix_ms, roster, manual, tier, succession, rejoined, thresholds, cluster_version, .. } = synced;
         self.common.routes.load(synced.lessons.lessons, self.common.now);
+        self.commits.note_sync(self.common.now - self.report.sent_at());
         self.report.lessons_read = synced.lessons.read_version;
         self.report.holds_back_refusals = synced.is_behind_with_refusals;
         if std::mem::replace(&mut self.common.cluster_version, cluster_version) < cluster_version {

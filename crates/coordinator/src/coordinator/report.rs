@@ -9,7 +9,6 @@ use backtrail_model::{Epoch, HostId, Refusal, ThresholdsToSave, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{HostReport, Manual, ManualOutcome, SettledGoodbye, StoreRequest, Sync, Vitals};
 
-use super::delay::Delay;
 use crate::fleet::{Fleet, Host};
 use crate::time::{Instant, Micros, millis};
 use crate::trace::Common;
@@ -93,7 +92,6 @@ impl Report {
     pub(super) fn tick(
         &mut self,
         common: &Common,
-        delay: &Delay,
         tier: &Arc<Tier>,
         thresholds: impl FnOnce() -> ThresholdsToSave,
     ) -> Option<StoreRequest> {
@@ -141,8 +139,8 @@ impl Report {
             identity,
             sealer: common.settings.sealer,
             hosts: hosts as u32,
-            delay_ms: (delay.for_weighing(common.settings.export_delay.into()).0 / 1000) as u32,
-            traces_per_s: delay.traces_per_s(),
+            delay_ms: (fleet.usual_wait() / millis(1)) as u32,
+            traces_per_s: 0,
             goodbyes: self.goodbyes.extract_if(.., |&mut (id, ..)| may_leave(id)).collect(),
             tier: tier.clone(),
             thresholds: thresholds(),

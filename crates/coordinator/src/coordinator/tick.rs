@@ -3,23 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use backtrail_model::Class;
+use backtrail_model::RefusalReason;
 use backtrail_model::tier::FULL_WEIGHT;
 use backtrail_wire::link::ToAgent;
-use backtrail_wire::store::{StoreReply, StoreRequest};
+use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 
 use super::Coordinator;
-use crate::admission::{Demand, Drain, Load, PERIOD};
+use crate::admission::{Bottleneck, LONGEST_WAIT_IN_A_FLOOD, Load, PERIOD};
 use crate::fleet::Revisit;
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
 use crate::stats::Stats;
-use crate::time::{DELIVERY, LONG_AGO, Micros, SILENCE, millis};
+use crate::time::{DEADLINE, DELIVERY, LONG_AGO, Micros, SILENCE, millis};
 use crate::trace::Common;
 
 /// Stored traces that are judged again in one period, while nothing else waits: about a tenth of a core's work.
 /// The second figure is for while the hosts and the store are both quick.
 const REVISITS: (usize, usize) = (200, 600);
+/// An overloaded coordinator spares this share of a second's capacity for them in each period, which is a twentieth of it.
+const SPARED_FOR_REVISITS: f64 = 0.005;
 /// A store that commits sooner has time for more reads.
 const EASY_COMMIT: Micros = millis(600);
 
@@ -31,14 +33,11 @@ impl Coordinator {
         self.ticked_at = now;
         self.common.fleet.refresh(self.common.settings.cluster_key);
         if now >= self.chores_at {
-            self.limit.note_review(now - self.chores_at, self.stats.in_hand_bytes);
-            self.chores_at = now + PERIOD;
+            let elapsed = now + PERIOD - std::mem::replace(&mut self.chores_at, now + PERIOD);
             self.inherited.sort(&mut self.absences, &mut self.common);
             self.common.unheard = self.last_reads.unheard(&self.common).into();
+            self.review_admission(elapsed);
             self.do_chores();
-            self.review_demand();
-            self.announce_load();
-            self.announce_shedding();
         }
         for orphan in self.ancestry.tick(&mut self.common) {
             self.parts[part_of_trace(orphan.trace, self.common.settings.parts)]
@@ -52,8 +51,9 @@ impl Coordinator {
             self.parts[part_of_ticket(ticket)].input.errands.push(Errand::Wake(ticket));
         }
         self.take_turns_and_sweep();
+        self.to_store.extend(std::iter::from_fn(|| self.commits.pop(now)).map(StoreRequest::Seal));
         let unix_ms = self.common.store_clock.remote_us(now, now) / 1000;
-        let sync = self.report.tick(&self.common, &self.delay, &self.tier, || self.merger.to_save(unix_ms));
+        let sync = self.report.tick(&self.common, &self.tier, || self.merger.to_save(unix_ms));
         if let Some(StoreRequest::Sync(mut sync)) = sync {
             sync.stays = self.newcomers.tell(&self.common.fleet, self.common.store_clock, now);
             sync.settled_stays = self.latecomers.take_settled();
@@ -62,33 +62,69 @@ impl Coordinator {
         }
     }
 
+    fn review_admission(&mut self, elapsed: Micros) {
+        let (Common { settings, fleet, now, .. }, Stats { arrivals, begun, walking, traces, backlog, .. }) =
+            (&mut self.common, self.stats);
+        fleet.note_reset(*now);
+        let round_trip = fleet.measure(*now);
+        self.pulls.end_period((round_trip, fleet.heard_round_trip), [begun, walking], elapsed);
+        self.commits.is_queue_here = self.pulls.is_queue_here();
+        self.commits.end_period(elapsed, *now);
+        let load = Load {
+            arrivals,
+            traces,
+            queued: backlog,
+            export_wait: Micros::from(settings.export_delay).min(DEADLINE) * 9 / 10,
+            are_hosts_crowded: fleet.are_busy_hosts_crowded(*now),
+        };
+        if self.capacity.end_period(load, (&self.pulls, &self.commits), elapsed, *now) {
+            fleet.broadcast(&ToAgent::Shares(self.capacity.shares()));
+        }
+        let (shares, bottleneck, are_hosts_late) =
+            (self.capacity.shares(), self.capacity.bottleneck(), self.pulls.are_hosts_late());
+        let (capacity, pulled, committed) = (self.capacity.per_s(), self.pulls.per_s(), self.commits.per_s());
+        if std::env::var_os("ADM").is_some() {
+            eprintln!(
+                "{} {} rtt {:?} {bottleneck:?} cap {:.0} x {pulled:.0} y {committed:.0} I {traces} q {backlog} walk {walking} win {} seals {} {shares:?}",
+                settings.identity.name,
+                now.0 / 1000,
+                round_trip.map(|it| it.0 / 1000),
+                capacity.unwrap_or(0.0),
+                self.pulls.window(),
+                format!("{} {}", self.commits.waiting(), self.commits.dbg())
+            );
+        }
+        tracing::debug!(
+            ?round_trip,
+            ?bottleneck,
+            capacity,
+            pulled,
+            committed,
+            traces,
+            backlog,
+            ?shares,
+            "reviewed admission"
+        );
+
+        let weight = if self.tier.version > 0 { self.weight } else { FULL_WEIGHT };
+        fleet.note_load(traces, are_hosts_late || self.capacity.has_standing_queue(*now), round_trip, *now);
+        fleet.set_congestion(are_hosts_late, (f64::from(weight) * shares.wanted.fraction()) as u8, *now);
+        fleet
+            .note_full(self.pulls.are_hosts_very_late() || bottleneck == Bottleneck::Pulls || !shares.has_room(), *now);
+        fleet.keeps_waits = !self.capacity.can_skip_waits(traces, *now);
+        let overdue =
+            self.capacity.flooded_rank().map(|rank| self.commits.take_overdue(rank, *now - LONGEST_WAIT_IN_A_FLOOD));
+        for attempt in overdue.into_iter().flatten() {
+            self.take_reply(StoreReply::Seal { attempt, result: SealResult::Refused(RefusalReason::Overload) });
+        }
+    }
+
     fn do_chores(&mut self) {
         let Common { settings, fleet, rounds, store_clock, store_step, now, .. } = &mut self.common;
-        fleet.note_reset(*now);
-        let load = Load { round_trip: fleet.measure(*now), in_hand_bytes: self.stats.in_hand_bytes };
-        let (has_committed, is_blocked) = (self.commits.end_period(*now), std::mem::take(&mut self.was_blocked));
-        let committing = self.parts.iter().map(|berth| berth.committing).sum();
-        self.delay.note(load.round_trip, self.commits.median(), &self.stats, committing, *now);
-        self.limit.end_period(load);
-        let drain = Drain {
-            backlog: self.stats.backlog as usize,
-            stored_per_s: self.delay.traces_per_s(),
-            has_committed,
-            are_hosts_delayed: self.limit.are_hosts_delayed(),
-        };
-        self.room.end_period(drain, *now);
-        let Stats { traces, backlog, rolled, held, .. } = self.stats;
-        let (limit, weight, stored) = (self.limit.bytes(), self.weight, self.stats.revisions());
-        tracing::debug!(?load, limit, weight, traces, backlog, stored, rolled, held, "reviewed the limit");
-        let weight = if self.tier.version > 0 { weight } else { FULL_WEIGHT };
-        let is_late = self.limit.is_near_target() || self.crowding.has_standing_backlog(*now);
-        fleet.note_load(traces, is_late, load.round_trip, *now);
-        fleet.set_congestion(self.limit.is_near_target(), weight, *now);
         fleet.date_founding(*now);
         self.entries.tick(fleet, *now);
         self.newcomers.review(fleet, *now);
         rounds.trim(fleet, *now);
-        rounds.review_pace(fleet, settings, self.stats.settling, *now);
         rounds.review_notes(fleet, settings, &self.tier, *now);
         self.inherited.tick(fleet, &mut rounds.rulings, settings.cluster_key, *now);
         self.report.settled_goodbyes.append(&mut self.inherited.settled_goodbyes);
@@ -113,19 +149,26 @@ impl Coordinator {
         }
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
-        self.make_revisits(is_blocked || self.flood.is_shedding());
+        let is_blocked = std::mem::take(&mut self.was_blocked);
+        self.make_revisits(is_blocked || self.is_flooded());
     }
 
     fn make_revisits(&mut self, is_blocked: bool) {
         let Common { settings, fleet, rounds, now, .. } = &mut self.common;
-        let has_room =
-            !is_blocked && !self.commits.is_store_delayed() && !self.limit.is_near_target() && !self.is_draining;
+        let is_overloaded = self.capacity.has_standing_queue(*now)
+            || self.commits.waiting() > 0
+            || self.capacity.flooded_rank().is_some();
+        let has_room = !is_blocked && !is_overloaded && !self.pulls.are_hosts_late() && !self.is_draining;
         let has_slack = has_room && !fleet.is_congested() && self.commits.median() < EASY_COMMIT;
         // A request that ran on has its 10 s to keep, so its revisit gives way only to an overload.
-        let is_overloaded = self.crowding.has_standing_backlog(*now) || self.commits.is_store_delayed();
         let most = if has_slack { REVISITS.1 } else { REVISITS.0 }.min(settings.max_traces.div_ceil(16));
         // Hosts forget in a few minutes, after which nothing can lift the gap. So an overload only slows these revisits.
-        let (export_room, due_by) = if is_overloaded { (most.div_ceil(4), *now - DELIVERY) } else { (most, *now) };
+        let spared = self
+            .capacity
+            .per_s()
+            .map_or(most, |per_s| (per_s * SPARED_FOR_REVISITS) as usize + 2)
+            .min(most.div_ceil(4));
+        let (export_room, due_by) = if is_overloaded { (spared, *now - DELIVERY) } else { (most, *now) };
         let export_room = if self.is_draining { 0 } else { export_room };
         let lossy =
             rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..)).chain(self.latecomers.doubted.drain(..));
@@ -138,31 +181,6 @@ impl Coordinator {
         due.extend(self.absences.take_exported(LONG_AGO..due_by, export_room.saturating_sub(due.len())));
         for (trace, revisit) in due {
             self.parts[part_of_trace(trace, settings.parts)].input.errands.push(Errand::Revisit(trace, revisit));
-        }
-    }
-
-    fn review_demand(&mut self) {
-        let (Stats { arrivals, begun, walking, backlog, .. }, now) = (self.stats, self.common.now);
-        let is_holding_back = backlog > 0 || self.flood.is_steering();
-        self.walks.end_period(begun, walking, is_holding_back, self.limit.is_near_target(), now);
-        let awaits_store = self.parts.iter().any(|part| part.awaits_store) && !self.limit.are_hosts_delayed();
-        self.flood.end_period(Demand { arrivals, backlog, awaits_store }, &self.walks, now);
-        self.delay.is_shedding = self.flood.is_shedding();
-        tracing::debug!(?self.walks, share = self.flood.wanted_share(), backlog, "reviewed the demand");
-    }
-
-    fn announce_load(&mut self) {
-        let has_backlog = self.stats.backlog > 0 || self.flood.is_shedding();
-        let news = self.crowding.end_period(self.limit.are_hosts_delayed(), has_backlog, self.common.now);
-        news.iter().flatten().for_each(|message| self.common.fleet.broadcast(message));
-        self.common.fleet.note_full(self.crowding.is_full(), self.common.now);
-    }
-
-    fn announce_shedding(&mut self) {
-        let admitted_share = self.parts.iter().map(|part| part.slow_share).sum::<f64>() / self.parts.len() as f64;
-        let refused = self.stats.refused[Class::Slow as usize];
-        if self.shedding.end_period(admitted_share, refused, self.flood.wanted_share()) {
-            self.common.fleet.broadcast(&ToAgent::Shedding(self.shedding.shed_from()));
         }
     }
 

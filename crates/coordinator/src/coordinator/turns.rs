@@ -7,14 +7,18 @@ use std::sync::Arc;
 
 use super::Coordinator;
 use super::effects::Assumed;
+use crate::admission::Bottleneck;
 use crate::ids::{LinkId, part_of_ticket};
-use crate::part::{Errand, Giant, Input, Part, Quota};
+use crate::part::{Errand, Giant, Input, Part, Quota, USUAL_BYTES};
 use crate::stats::Stats;
-use crate::time::next_beat;
+use crate::time::{DELIVERY, SILENCE, next_beat};
 use crate::trace::Common;
 
 /// No more parts than this are expected to have a giant at once, so further parts do not make each one's share smaller.
 const GIANTS_AT_ONCE: usize = 4;
+
+/// Slow traces begin oldest first, unless the queue holds this many seconds of them.
+const LONGEST_IN_ORDER_S: f64 = 3.0;
 
 /// What the coordinator keeps of a part, whether or not it is lent.
 #[derive(Debug)]
@@ -23,8 +27,6 @@ pub(super) struct Berth {
     pub input: Input,
     /// As they were after its last turn.
     pub stats: Stats,
-    pub slow_share: f64,
-    pub awaits_store: bool,
     /// Its seals that the store has yet to answer.
     pub committing: u64,
     /// Links that have closed, and whose last messages may be in `input`.
@@ -33,16 +35,8 @@ pub(super) struct Berth {
 
 impl Berth {
     pub(super) fn new(number: usize) -> Self {
-        let (input, stats, awaits_store, closed) = Default::default();
-        Self {
-            part: Some(Box::new(Part::new(number))),
-            input,
-            stats,
-            slow_share: 1.0,
-            awaits_store,
-            committing: 0,
-            closed,
-        }
+        let (input, stats, closed) = Default::default();
+        Self { part: Some(Box::new(Part::new(number))), input, stats, committing: 0, closed }
     }
 
     pub(super) fn is_at_rest(&self) -> bool {
@@ -188,13 +182,18 @@ impl Coordinator {
 
     fn quota(&self, number: usize) -> Quota {
         let (parts, settings) = (self.parts.len(), &self.common.settings);
+        let limit_bytes = (settings.memory / 2).min(self.pulls.window() * USUAL_BYTES);
         Quota {
-            limit_bytes: self.limit.bytes() / parts as u64,
-            bulk_bytes: (self.limit.bytes() / 2 / parts.min(GIANTS_AT_ONCE) as u64).clamp(1, settings.memory / 8),
-            window: self.commits.window(settings.export_delay.into()) / parts,
-            most_walking: self.walks.most() / parts as u64,
+            bulk_bytes: (limit_bytes / 2 / parts.min(GIANTS_AT_ONCE) as u64).clamp(1, settings.memory / 8),
+            most_walking: self.pulls.window().div_ceil(parts as u64),
             committing: self.parts[number].committing,
-            most_queued: self.room.traces().div_ceil(parts),
+            yields_to_seals: self.commits.waiting() > 0
+                && self.capacity.bottleneck() == Bottleneck::Commits
+                && !self.is_flooded(),
+            shares: self.capacity.sure_shares(),
+            flooded_rank: self.capacity.flooded_rank(),
+            longest_in_time: DELIVERY - self.pulls.walk_time() - self.commits.median() - SILENCE,
+            are_too_many: self.is_flooded() || self.stats.backlog as f64 > LONGEST_IN_ORDER_S * self.pulls.per_s(),
         }
     }
 
@@ -218,8 +217,7 @@ impl Coordinator {
             self.refused_at = self.common.now;
         }
         self.was_blocked |= std::mem::take(&mut part.budget.was_blocked);
-        (berth.stats, berth.slow_share) = (part.stats, part.budget.slow_share);
-        berth.awaits_store = part.budget.awaits_store;
+        berth.stats = part.stats;
         berth.part = Some(part);
         self.stats.sum_up(self.parts.iter().map(|berth| &berth.stats));
     }
@@ -263,15 +261,12 @@ mod tests {
     }
 
     #[test]
-    fn errors_wait_on_where_slow_traces_are_refused() {
-        let refused = |class: Class| {
+    fn a_burst_of_either_class_waits_and_is_not_refused() {
+        for class in [Class::Slow, Class::Error] {
             let mut core = offered(50_000, class, false);
             (1..=20).for_each(|tick| core.tick(Duration::from_millis(tick)));
-            assert_eq!(core.stats().offers, 50_000);
-            core.stats().refused[class as usize]
-        };
-        assert!(refused(Class::Slow) > 10_000);
-        assert_eq!(refused(Class::Error), 0);
+            assert_eq!((core.stats().offers, core.stats().traces, core.stats().refused), (50_000, 50_000, [0; 3]));
+        }
     }
 
     fn asks_sent(core: &mut Coordinator) -> usize {
@@ -286,7 +281,7 @@ mod tests {
     fn a_part_whose_turn_takes_long_holds_up_no_other() {
         let (mut core, mut slow) = (offered(12_000, Class::Error, true), None);
         for tick in 1..=30 {
-            core.tick(Duration::from_millis(20 * tick));
+            core.tick(Duration::from_millis(5 * tick));
             for job in core.poll_jobs().collect::<Vec<_>>() {
                 match job.part() {
                     0 => assert!(slow.replace(job).is_none(), "a part has one job at a time"),
@@ -298,7 +293,7 @@ mod tests {
         assert!((9_000..10_000).contains(&without_it), "{without_it}");
         core.handle_done(slow.unwrap().run());
         for tick in 31..=60 {
-            core.tick(Duration::from_millis(20 * tick));
+            core.tick(Duration::from_millis(5 * tick));
             core.poll_jobs().collect::<Vec<_>>().into_iter().for_each(|job| core.handle_done(job.run()));
         }
         assert_eq!(without_it + asks_sent(&mut core), 12_000);

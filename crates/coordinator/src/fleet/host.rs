@@ -196,6 +196,7 @@ pub(crate) struct Host {
     pub(super) lost_unstored_at: Option<Instant>,
     /// By its last answer.
     pub is_short_of_pins: bool,
+    pub is_crowded: bool,
     /// No earlier than a consumer there last dropped links to messages that it took.
     pub dropped_links_at: Option<Instant>,
     /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.

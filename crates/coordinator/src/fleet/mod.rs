@@ -13,7 +13,6 @@ mod lost_entries;
 mod narrowing;
 mod newcomers;
 mod outboxes;
-mod pacing;
 mod repeats;
 mod roster;
 mod rounds;
@@ -70,6 +69,8 @@ const QUEUED_ANSWER: Micros = millis(400);
 const WAITS_OUT_OF_REACH: i64 = 3;
 /// So many traces in hand are about 200 a second, which is a tenth of what a coordinator may always judge again.
 const TRACES_IN_A_STORM: u64 = 1000;
+/// A trace crosses a dozen hosts, so hosts with one in this many of the messages have a part in about an eighth of the traces.
+const NOTICEABLE_PART: usize = 100;
 /// The busiest links stay behind for a while after the round trips of the rest have recovered.
 const STAYS_NEAR_LIMIT: Micros = SILENCE.times(3);
 
@@ -110,7 +111,7 @@ pub(crate) struct Fleet {
     /// How long the quickest quarter of the hosts take to answer.
     quick_round_trip: Micros,
     /// The same without the silence of hosts that send nothing, unless the trouble may be here.
-    heard_round_trip: Micros,
+    pub heard_round_trip: Micros,
     /// The waits that a host gets beyond the usual one.
     further_waits: i64,
     is_outpaced: bool,
@@ -122,6 +123,8 @@ pub(crate) struct Fleet {
     /// See [`Self::is_overloaded`].
     is_overloaded: bool,
     overloaded_until: Instant,
+    /// The coordinator may have no time to collect traces twice.
+    pub keeps_waits: bool,
     /// The coordinator counts as near its limit until then.
     near_limit_until: Instant,
     /// A link gets at most one frame in this time.
@@ -335,7 +338,7 @@ impl Fleet {
         since.max(self.listening_since) + waits * self.usual_wait()
     }
 
-    fn usual_wait(&self) -> Micros {
+    pub(crate) fn usual_wait(&self) -> Micros {
         SILENCE.max(OUTLIER * self.quick_round_trip)
     }
 
@@ -359,6 +362,16 @@ impl Fleet {
         let is_late =
             |host: &Host| host.quiet_since().is_some_and(|since| now >= self.after_waits(since, WAITS_OUT_OF_REACH));
         self.iter().filter(|(_, host)| host.link.is_some() && !is_late(host)).count()
+    }
+
+    /// Whether the hosts that will soon be short of pins have a noticeable part of this coordinator's work.
+    pub(crate) fn are_busy_hosts_crowded(&self, now: Instant) -> bool {
+        let (mut crowded, mut all) = (0, 0);
+        for (host, outbox) in self.hosts.iter().zip(&self.outboxes.by_host) {
+            all += outbox.traffic;
+            crowded += if host.is_crowded && !self.is_silent(host, now) { outbox.traffic } else { 0 };
+        }
+        crowded > all / NOTICEABLE_PART
     }
 
     /// Queues a message, unless the host has no link.

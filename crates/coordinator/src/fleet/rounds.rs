@@ -12,7 +12,7 @@ use backtrail_model::ruling::Decree;
 use backtrail_model::{Class, Fingerprint, Rank, Ticket, TraceId};
 use backtrail_proof::{Answer, MOST_LISTED, RollCall as Tally};
 use backtrail_wire::fingerprints::Fingerprints;
-use backtrail_wire::link::{Cursor, HOLD_MS, Pace, RollAnswer, RollCall, ToAgent};
+use backtrail_wire::link::{Cursor, HOLD_MS, RollAnswer, RollCall, ToAgent};
 
 use super::closing::{Alert, Standing};
 use super::host::SentRound;
@@ -180,7 +180,6 @@ pub(crate) struct Rounds {
     /// Each host has answered for the watch of the rounds before this number, or has had its gap.
     pub(super) awaited_from: u64,
     pub(super) next_look_at: Instant,
-    pub(super) pace: Option<Pace>,
     pub rulings: Private<Rulings>,
     pub notebook: Private<Notebook>,
     /// Hosts are asked for the notes of some slot.
@@ -422,7 +421,7 @@ impl Rounds {
             let mut call = Box::new(RollCall {
                 is_last_look: number < self.watched_from,
                 since_ms: look_since.map_or(0, |since| host.clock.remote_us(since, now) / 1000),
-                pace: self.pace.filter(|_| look_since.is_none()),
+                pace: None,
                 ..round.call.clone()
             });
             if now - round.asked_at > millis(HOLD_MS) / 3 || look_since.is_some() {

@@ -1,40 +1,39 @@
 //! A trace's way through the backlog: it is admitted or refused, kept pinned while it waits, and begun in its turn.
 
 use backtrail_model::{Attempt, Class, HostId, Rank, Refusal, RefusalReason, TraceId};
-use backtrail_wire::link::{MOVABLE_FOR_MS, Outcome, ToAgent};
+use backtrail_wire::link::{MOVABLE_FOR_MS, Outcome, Shares, ToAgent};
 use backtrail_wire::store::ManualOutcome;
 use smallvec::smallvec;
 
 use super::advance::DECISIONS_PER_TURN;
 use super::backlog::{Claim, Waiting};
 use super::{LASTING_REASONS, Turn, refusal_key};
-use crate::admission::{Admission, Admitted, Place, Seat, most_held};
+use crate::admission::{Admission, Admitted, LONGEST_WAIT_IN_A_FLOOD, Place, Seat, most_held};
 use crate::time::{Instant, Micros, millis};
 use crate::trace::{Charge, Collection, Effect};
 
 /// Work on stored traces queues as one more kind of slow trace.
 const LATE_WORK: (Class, u32) = (Class::Slow, 0);
-/// Errors alone may fill the queue's room this many times. An overload's first seconds store little, and that must delay
-/// errors without refusing them.
-const ERRORS_ROOMS: usize = 4;
 /// A turn begins at most so many traces, and so many span bytes. A part that lacks CPU then takes longer over each turn and
 /// so begins fewer, while its turns stay near 30 ms. Offers are therefore read, and pins made, in time at any load.
 const BEGUN_IN_A_TURN: (u64, u64) = (320, 8 << 20);
-/// Slow traces go newest first. One that is taken over as its wait ends counts as the newest for as long as it can be in time.
-const HEIRS_HEAD_START: Micros = millis(3_000);
-
 /// A part's share of what the coordinator may take on.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Quota {
-    /// For the work in hand, and for the large pieces among that.
-    pub limit_bytes: u64,
+    /// For the large pieces that are being pulled.
     pub bulk_bytes: u64,
-    /// The most traces that may have begun and not be stored.
-    pub window: usize,
     pub most_walking: u64,
     /// The seals that it has sent, and that the store has yet to answer.
     pub committing: u64,
-    pub most_queued: usize,
+    /// Seals wait for the store, and no flood limits the arrivals yet. To pull slow traces would take the time of those seals.
+    pub yields_to_seals: bool,
+    /// Arrivals are counted within these.
+    pub shares: Shares,
+    pub flooded_rank: Option<Rank>,
+    /// A trace that begins within this time of its trigger can still be stored in time.
+    pub longest_in_time: Micros,
+    /// More traces wait than could all be in time.
+    pub are_too_many: bool,
 }
 
 impl Turn<'_> {
@@ -45,8 +44,7 @@ impl Turn<'_> {
         }
         let trigger = claim.trigger();
         let (class, kind) = trigger.map_or(LATE_WORK, |trigger| (trigger.class, trigger.kind));
-        let head_start = if class == Class::Slow && claim.is_pinned() { HEIRS_HEAD_START } else { Micros::ZERO };
-        let place = Place { class, kind, since: self.shared.now + head_start };
+        let place = Place { class, kind, since: fired_at };
         let seat = match self.backlog.seat_of(trace) {
             Some(seat) => seat,
             None => {
@@ -54,10 +52,10 @@ impl Turn<'_> {
                 if !matches!(claim, Claim::Restart { .. }) {
                     self.make_room(trace, place, trigger.is_some() && !is_stored)?;
                 }
-                let arrivals = &mut self.shared.stats.arrivals;
-                arrivals.all += 1;
-                arrivals.slow += u64::from(trigger.is_some() && !is_stored && class == Class::Slow);
-                arrivals.belated += u64::from(place.since - fired_at >= millis(MOVABLE_FOR_MS));
+                if self.shared.now - fired_at < millis(MOVABLE_FOR_MS) {
+                    let rank = trigger.filter(|_| !is_stored).map(|trigger| trigger.rank());
+                    self.shared.stats.arrivals.count(trace, rank, self.quota.shares);
+                }
                 self.backlog.open(Admitted::new(trace, is_stored, self.shared.now), place)
             }
         };
@@ -86,11 +84,6 @@ impl Turn<'_> {
         Ok(())
     }
 
-    /// The places that are free for a new trace, and how many there are, by whichever is short: memory, time or fingerprints.
-    pub(super) fn room(&self) -> (usize, usize) {
-        self.room_within(self.quota.most_queued, self.table.len())
-    }
-
     fn most_held(&self) -> usize {
         most_held(self.shared.fleet.len()).div_ceil(self.shared.settings.parts)
     }
@@ -99,21 +92,26 @@ impl Turn<'_> {
         self.shared.settings.max_traces.div_ceil(self.shared.settings.parts)
     }
 
-    fn room_within(&self, most_queued: usize, begun: usize) -> (usize, usize) {
-        let of = |room: usize, used: usize| (room.saturating_sub(used), room);
-        let in_memory = of(self.most_traces(), begun + self.backlog.len());
-        in_memory.min(of(most_queued.min(self.most_held()), self.backlog.len()))
-    }
-
     /// No error is refused for want of room that a lower trace holds. It takes the place of one that waits. Those that have
     /// begun cannot give theirs up, so they do not count against it.
     fn admit(&mut self, trace: TraceId, place: Place) -> Admission {
         let is_any_lower_waiting = self.backlog.queue.len_from(Rank::Error) < self.backlog.len();
-        let (free, room) = match place.rank() < Rank::Error || is_any_lower_waiting {
-            true => self.room(),
-            false => self.room_within(ERRORS_ROOMS * self.quota.most_queued, self.table.urgent()),
-        };
+        let begun =
+            if place.rank() < Rank::Error || is_any_lower_waiting { self.table.len() } else { self.table.urgent() };
+        let of = |room: usize, used: usize| (room.saturating_sub(used), room);
+        let in_memory = of(self.most_traces(), begun + self.backlog.len());
+        let (free, room) = in_memory.min(of(self.most_held(), self.backlog.len()));
         self.backlog.queue.admit(trace, place, free, room)
+    }
+
+    /// Refuses the new traces that a flood has kept waiting.
+    pub(super) fn refuse_overdue(&mut self) {
+        let Some(highest) = self.quota.flooded_rank else { return };
+        for seat in self.backlog.queue.overdue(highest, self.shared.now - LONGEST_WAIT_IN_A_FLOOD) {
+            if self.backlog[seat].rank.is_some() && !self.backlog[seat].admitted.is_known_stored {
+                self.refuse_waiting(seat, RefusalReason::Overload);
+            }
+        }
     }
 
     /// Work on a stored trace is never refused: its hosts keep their pins and offer again.
@@ -144,17 +142,13 @@ impl Turn<'_> {
 
     /// Begins the traces whose turn it is. The others' origins are told that they wait, and their pins are kept up.
     pub(super) fn serve_backlog(&mut self) {
-        self.claim_inherited_that_are_due();
         for _ in 0..BEGUN_IN_A_TURN.0.min(BEGUN_IN_A_TURN.1 / self.budget.usual_bytes.max(1)) {
             let Some(lowest) = self.lowest_rank_to_begin() else { break };
-            if self.has_room_to_spare() {
-                self.claim_next_inherited();
-            }
-            let Some(seat) = self.backlog.queue.next(lowest, self.shared.now) else { break };
+            let in_time_from = self.shared.now - self.quota.longest_in_time;
+            let Some(seat) = self.backlog.queue.next(lowest, in_time_from, self.quota.are_too_many) else { break };
             self.begin(seat);
         }
         self.budget.was_blocked |= self.backlog.len() > 0;
-        self.budget.awaits_store = self.store_bounds_filled() > 0 || self.shared.stats.held_bytes >= self.memory();
         self.backlog.end_turn(|origin, trace| {
             if !origin.is_replaced(&self.shared.fleet) {
                 self.shared.send(origin.host, ToAgent::Queued(smallvec![trace]));
@@ -170,32 +164,16 @@ impl Turn<'_> {
         let has_room = stats.held_bytes < settings.memory / settings.parts as u64
             && self.table.walking() < self.most_traces().div_ceil(2)
             && self.table.len() < self.most_traces();
-        // Among many parts a giant may have more than half of its part's limit, since few parts have one at once.
         let small_bytes = stats.in_hand_bytes - self.budget.bulk_bytes;
-        let counted_bytes = small_bytes + self.budget.bulk_bytes.min(self.quota.limit_bytes / 2);
         // After a stall nothing is sealed until the roster has been read, so every trace that has begun is still in hand.
         let unsealed = if self.shared.fleet.stalled_at.is_some() { self.table.walking() as u64 } else { 0 };
-        let bounds_filled = (counted_bytes.max(unsealed * self.budget.usual_bytes) / self.quota.limit_bytes.max(1))
-            .max(small_bytes / self.budget.ramp.bytes(self.memory()))
-            .max(stats.walking / self.quota.most_walking)
-            .max(self.store_bounds_filled())
-            .max((self.table.dirty() / DECISIONS_PER_TURN) as u64);
+        let bounds_filled = (small_bytes.max(unsealed * self.budget.usual_bytes)
+            / self.budget.ramp.bytes(self.memory()))
+        .max(stats.walking / self.quota.most_walking)
+        .max(self.quota.committing * self.budget.usual_bytes / self.memory())
+        .max(self.quota.yields_to_seals.into())
+        .max((self.table.dirty() / DECISIONS_PER_TURN) as u64);
         [Rank::Related, Rank::Error].get(bounds_filled as usize).copied().filter(|_| has_room)
-    }
-
-    /// Whether a trace that can wait would leave room for the fresh ones that come while it is pulled.
-    fn has_room_to_spare(&self) -> bool {
-        let stats = &self.shared.stats;
-        stats.in_hand_bytes < self.quota.limit_bytes.min(self.budget.ramp.bytes(self.memory())) / 2
-            && stats.walking < self.quota.most_walking / 2
-            && stats.held_bytes < self.memory() / 4 * 3
-            && self.table.len() < self.quota.window.min(self.most_traces()) / 4 * 3
-    }
-
-    fn store_bounds_filled(&self) -> u64 {
-        let settings = &self.shared.settings;
-        (self.quota.committing * self.budget.usual_bytes * settings.parts as u64 / settings.memory)
-            .max((self.table.len() / self.quota.window) as u64)
     }
 
     fn begin(&mut self, seat: Seat) {

@@ -77,8 +77,7 @@ impl Turn<'_> {
         self.recently.stored.age(HORIZON / 2, self.shared.now);
         self.recently.refused.age(HORIZON / 4, self.shared.now);
         self.budget.ramp.end_period(self.shared.stats.in_hand_bytes - self.budget.bulk_bytes);
-        let (free, room) = self.room();
-        self.budget.slow_share = self.backlog.queue.slow_share(free, room);
+        self.refuse_overdue();
         if has_new_links {
             let fleet = &self.shared.fleet;
             let is_relinked = |collection: &&mut Collection| {

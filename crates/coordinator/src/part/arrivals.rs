@@ -160,8 +160,9 @@ impl Turn<'_> {
             Phase::Committing(_) => false,
         };
         if let Some(ticket) = self.table.find(trace).filter(is_spare).map(|found| found.attempt.ticket) {
-            self.finish(ticket, |_, _| Outcome::Later);
+            return self.finish(ticket, |_, _| Outcome::Later);
         }
+        self.shared.defer(Effect::Withdrawn(trace));
     }
 
     /// Gives a claim to a trace that has begun.
@@ -191,10 +192,6 @@ impl Turn<'_> {
     fn handle_offer(&mut self, sender: Sender, offer: Box<Offer>) {
         self.shared.stats.offers += 1;
         let fired_at = self.shared.now - millis(offer.waited_ms.into());
-        self.claim_or_inherit(sender, offer, fired_at);
-    }
-
-    pub(super) fn claim_for_offer(&mut self, sender: Sender, offer: Box<Offer>, fired_at: Instant) {
         let (trace, is_late_work) = (offer.trace, offer.reason == OfferReason::Late);
         match self.claim(trace, Claim::Offer(sender, offer), fired_at) {
             // With no answer the host waits twice as long before each repeat. With one, every host of every such trace

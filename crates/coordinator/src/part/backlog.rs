@@ -12,7 +12,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::Sender;
-use crate::admission::{Admitted, Place, Queue, RENEW_HOLDS_EVERY, Seat};
+use crate::admission::{Admitted, Place, Queue, Seat};
 use crate::fleet::Revisit;
 use crate::ids::HostIndex;
 use crate::time::Instant;
@@ -56,11 +56,6 @@ impl Claim {
             Self::Unlisted(_) => false,
             Self::Restart { is_recheck, .. } => *is_recheck,
         }
-    }
-
-    /// Whether an earlier coordinator has pinned the trace on every host.
-    pub(super) fn is_pinned(&self) -> bool {
-        matches!(self, Self::Offer(_, offer) if offer.is_pinned)
     }
 
     fn sender(&self) -> Option<Sender> {
@@ -180,9 +175,7 @@ impl Backlog {
         // After a failover, the oldest trigger need not be the first to arrive.
         let (admitted, rank) = (&mut waiting.admitted, claim.trigger().map(|trigger| trigger.rank()));
         admitted.fired_at = admitted.fired_at.min(fired_at);
-        if claim.is_pinned() {
-            (admitted.is_held, admitted.hold_at) = (true, admitted.hold_at.min(place.since + RENEW_HOLDS_EVERY));
-        } else if rank > waiting.rank || !admitted.is_held {
+        if rank > waiting.rank || !admitted.is_held {
             // Hosts give up the pins of a lower rank first, so a trace that rises is held again.
             admitted.hold_at = admitted.hold_at.min(admitted.first_hold_at());
         }
@@ -211,13 +204,6 @@ impl Backlog {
             self.hold_timers.push(Reverse((admitted.hold_at, seat)));
             untold.drain(..).for_each(|origin| tell(origin, admitted.trace));
         }
-    }
-
-    /// For a trace that has had a claim in this turn.
-    pub(super) fn hold_by(&mut self, trace: TraceId, time: Instant) {
-        let Some(seat) = self.seat_of(trace) else { return };
-        let admitted = &mut self.entries[seat].admitted;
-        admitted.hold_at = admitted.hold_at.min(time);
     }
 
     pub(super) fn note_held(&mut self, seat: Seat, renew_at: Instant) {

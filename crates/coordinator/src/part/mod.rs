@@ -6,7 +6,6 @@ mod advance;
 mod arrivals;
 mod backlog;
 mod giants;
-mod inheritance;
 mod news;
 mod outcomes;
 mod recent;
@@ -63,7 +62,7 @@ const OFFERS_PER_TURN: usize = 6000;
 /// Prefetching so many hosts' contacts takes about as long as one item's cache misses on them.
 const HOSTS_FETCHED_FOR_AN_ITEM: usize = 16;
 /// What a trace is taken to hold until some have been measured: the design's 40 spans of 500 bytes.
-const USUAL_BYTES: u64 = 20_000;
+pub(crate) const USUAL_BYTES: u64 = 20_000;
 
 pub(crate) type DraftSink = futures::channel::mpsc::UnboundedSender<Vec<Arc<Seal>>>;
 
@@ -132,7 +131,6 @@ fn refusal_key(trace: TraceId, rank: Rank, reason: RefusalReason) -> u64 {
 pub(crate) struct Budget {
     /// Each with the time at which it came.
     offers: Offers<(Sender, Instant)>,
-    inheritance: inheritance::Inheritance,
     holds: Holds,
     ramp: Ramp,
     /// The large traces that wait for a grant.
@@ -143,10 +141,6 @@ pub(crate) struct Budget {
     usual_bytes: u64,
     /// Some trace has waited for the limit since this was last cleared.
     pub was_blocked: bool,
-    /// The share of slow traces that it admitted at its last chores.
-    pub slow_share: f64,
-    /// The store keeps traces from beginning.
-    pub awaits_store: bool,
 }
 
 /// Aligned so that no two parts write to one cache line.
@@ -180,7 +174,7 @@ struct Turn<'a> {
 impl Part {
     pub(crate) fn new(number: usize) -> Self {
         let (backlog, recently, input, output, stats) = Default::default();
-        let budget = Budget { usual_bytes: USUAL_BYTES, slow_share: 1.0, ..Budget::default() };
+        let budget = Budget { usual_bytes: USUAL_BYTES, ..Budget::default() };
         Self { backlog, table: Table::new(number), recently, budget, input, output, leaving: Vec::new(), stats }
     }
 
@@ -265,7 +259,6 @@ impl Part {
             turn.grant_in_line();
         }
         (stats.traces, stats.backlog) = ((table.len() + backlog.len()) as u64, backlog.len() as u64);
-        stats.urgent_backlog = backlog.queue.len_from(Rank::Error) as u64;
         (stats.settling, stats.reopened) = (table.settling() as u64, table.reopened);
         let is_at_rest = stats.held_bytes == 0 && stats.in_hand_bytes == 0 && budget.bulk_bytes == 0;
         assert!(stats.traces > 0 || is_at_rest, "every byte that is counted belongs to a trace");

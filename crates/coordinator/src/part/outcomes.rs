@@ -34,11 +34,9 @@ impl Turn<'_> {
                 let collection = self.table.find(trace).filter(|collection| collection.triggers.first.is_some());
                 let pending = collection.map(|collection| collection.awaited_hosts.clone());
                 let is_queued = self.backlog.find(trace).is_some_and(|waiting| waiting.rank.is_some());
-                let pending = pending.or((is_queued
-                    || self.table.draft(trace).is_some()
-                    || self.budget.offers.has_trigger_for(trace)
-                    || self.budget.inheritance.has(trace))
-                .then(Vec::new));
+                let pending = pending
+                    .or((is_queued || self.table.draft(trace).is_some() || self.budget.offers.has_trigger_for(trace))
+                        .then(Vec::new));
                 let unheard = shared.unheard.clone();
                 match pending.is_none() && !shared.fleet.is_listening(shared.now) {
                     true => shared.defer(Effect::Unanswered(query, trace)),
@@ -82,7 +80,6 @@ impl Turn<'_> {
         let Some(collection) = self.table.get(ticket) else { return };
         let Phase::Committing(sealed) = &collection.phase else { return };
         let sealed = sealed.clone();
-        self.shared.output.commits.push(self.shared.common().now - sealed.sent_at);
         match result {
             SealResult::Committed => self.handle_committed(ticket, sealed),
             SealResult::Conflict if collection.walk.has_lost_pin => self.finish(ticket, |_, _| Outcome::Later),

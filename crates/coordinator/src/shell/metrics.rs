@@ -6,7 +6,9 @@ use std::time::Duration;
 use backtrail_model::Class;
 use backtrail_node::prometheus::Counter;
 use backtrail_node::{Metrics, throttled};
+use backtrail_wire::link::Share;
 
+use crate::admission::Bottleneck;
 use crate::stats::{Reopening, Skip, Stats};
 
 type Reading = fn(&Stats) -> u64;
@@ -32,7 +34,7 @@ const COUNTERS: [(&str, &str, Reading); 17] = [
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];
-const GAUGES: [(&str, &str, Reading); 13] = [
+const GAUGES: [(&str, &str, Reading); 19] = [
     ("traces", "Traces being collected, or waiting their turn.", |stats| stats.traces),
     ("backlog", "Traces that wait their turn, pinned on their hosts.", |stats| stats.backlog),
     ("settling", "Finished traces that wait only for a stock SDK's export.", |stats| stats.settling),
@@ -43,14 +45,28 @@ const GAUGES: [(&str, &str, Reading); 13] = [
         stats.round_trip_us
     }),
     ("commit_microseconds", "The median time that the store takes to commit.", |stats| stats.commit_us),
-    ("delay_microseconds", "How long a new trace would take to be stored.", |stats| stats.delay_us),
-    ("weight", "Its share of new traces, from 0 to 100. It falls while its delay exceeds its peers'.", |stats| {
-        stats.weight
+    ("weight", "100 while it is in touch with the store and the hosts, and otherwise 0.", |stats| stats.weight),
+    ("in_hand_bytes", "The span bytes that are being pulled.", |stats| stats.in_hand_bytes),
+    ("pull_window", "The most traces that may be pulled at once.", |stats| stats.pull_window),
+    ("waiting_seals", "Seals that wait for room on their way to the store.", |stats| stats.waiting_seals),
+    ("capacity", "The traces that it can store in a second, or 0 if no work has lately waited.", |stats| {
+        stats.capacity
     }),
-    ("in_hand_bytes", "The work in hand, in span bytes.", |stats| stats.in_hand_bytes),
-    ("limit_bytes", "The limit on the work in hand, past which traces wait.", |stats| stats.limit_bytes),
+    ("limited_by_pulls", "1 while traces wait to be pulled.", |stats| (stats.bottleneck == Bottleneck::Pulls).into()),
+    ("limited_by_commits", "1 while seals wait to be committed.", |stats| {
+        (stats.bottleneck == Bottleneck::Commits).into()
+    }),
+    ("wanted_percent", "Its share of new traces that does not go to a peer with room.", |stats| {
+        percent(stats.shares.wanted)
+    }),
+    ("slow_taken_percent", "The share of slow traces that agents do not refuse.", |stats| percent(stats.shares.slow)),
+    ("errors_taken_percent", "The share of errors that agents do not refuse.", |stats| percent(stats.shares.errors)),
     ("shedding", "1 while new traces are being refused for overload.", |stats| stats.is_shedding.into()),
 ];
+
+fn percent(share: Share) -> u64 {
+    (100.0 * share.fraction()) as u64
+}
 
 /// The latest counts, and the time that the core's thread has been busy.
 pub(super) struct CoreMetrics(Arc<Mutex<(Stats, Duration)>>);

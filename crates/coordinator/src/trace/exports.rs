@@ -161,6 +161,10 @@ impl Collection {
 }
 
 /// Whether the host is short of room for pins, or is about to stop. A silent host cannot take that word back.
+/// A trace that skips its wait is collected twice, so a coordinator with no time for that lets crowded hosts refuse new ones.
 pub(crate) fn wants_pins_back(host: &Host, Common { fleet, now, .. }: &Common) -> bool {
-    host.is_short_of_pins && host.link.is_some() && !fleet.is_silent(host, *now)
+    host.is_short_of_pins
+        && !(host.is_crowded && fleet.keeps_waits)
+        && host.link.is_some()
+        && !fleet.is_silent(host, *now)
 }

@@ -200,7 +200,6 @@ impl Finished {
             panic!("the trace has committed while it was packed")
         };
         let (sealed, first) = (clearance.sealed, packed.triggers.first.map(|first| first.id));
-        shared.output.commits.push(shared.common().now - sealed.sent_at);
         sealed.count_commit(packed.spool.lent_to.as_deref().expect("a finished trace has its seal"), shared);
         packed.spool.close(shared);
         for &Drained { id, host, generation, received, .. } in &packed.streams {

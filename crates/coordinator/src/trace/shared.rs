@@ -14,7 +14,7 @@ use crate::routes::Routes;
 use crate::rulings::{Concerned, Silent};
 use crate::settings::Settings;
 use crate::stats::Stats;
-use crate::time::{Instant, LONGEST_ROUND_INTERVAL, Micros, next_beat};
+use crate::time::{Instant, LONGEST_ROUND_INTERVAL, next_beat};
 
 /// A clone is a [snapshot](crate::snapshot), of which there are hundreds a second.
 #[derive(Clone, Debug, Default)]
@@ -58,6 +58,8 @@ pub(crate) enum Effect {
     Revisit(TraceId, Revisit),
     /// A reader's question whether the trace is pending, which hosts that have yet to dial may still make true.
     Unanswered(u64, TraceId),
+    /// The trace has been offered to a peer too.
+    Withdrawn(TraceId),
     Refusal(Refusal),
     Manual(TriggerId, ManualOutcome),
     PutBack(TriggerId),
@@ -67,8 +69,6 @@ pub(crate) enum Effect {
 pub(crate) struct Output {
     pub effects: Vec<Effect>,
     pub to_store: Vec<StoreRequest>,
-    /// From sending a seal or a chunk to its acknowledgement.
-    pub commits: Vec<Micros>,
     /// No output: each piece's facts are checked here, in memory that stays in the cache.
     pub(super) scratch: backtrail_proof::Facts,
 }

@@ -9,7 +9,6 @@ use backtrail_proof::VisitId;
 use backtrail_wire::store::StoreRequest;
 
 use super::{Shared, USUAL};
-use crate::time::Instant;
 
 /// Spans go to the store ahead of the seal once they take this many bytes as OTLP.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
@@ -43,7 +42,6 @@ struct SentChunk {
     /// Its length as OTLP.
     size: u64,
     memory: u64,
-    sent_at: Instant,
 }
 
 impl Spool {
@@ -168,16 +166,14 @@ impl Spool {
         let (index, memory) = (self.chunks, spans.memory() as u64);
         self.visits.clear();
         shared.output.to_store.push(StoreRequest::Chunk(Chunk { trace, attempt, class, index, spans }));
-        self.unacknowledged.push(SentChunk { index, size, memory, sent_at: shared.now });
+        self.unacknowledged.push(SentChunk { index, size, memory });
         self.chunks += 1;
         shared.stats.chunks += 1;
     }
 
     pub(crate) fn acknowledge(&mut self, index: u32, shared: &mut Shared) {
         if let Some(place) = self.unacknowledged.iter().position(|chunk| chunk.index == index) {
-            let (chunk, now) = (self.unacknowledged.swap_remove(place), shared.now);
-            shared.stats.held_bytes -= chunk.memory;
-            shared.output.commits.push(now - chunk.sent_at);
+            shared.stats.held_bytes -= self.unacknowledged.swap_remove(place).memory;
         }
     }
 

@@ -151,31 +151,24 @@ fn one_turn_reads_a_bounded_share_of_a_flood_of_offers_and_an_error_overtakes_th
     }
 }
 
-fn busy_hosts(rig: &Rig) -> usize {
-    rig.hosts.iter().filter(|host| host.is_told_busy).count()
-}
-
 pub fn withdraw_crowd(rig: &mut Rig) {
     (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::Withdrawn { trace: trace.into() }));
 }
 
 #[test]
-fn a_coordinator_is_busy_from_when_its_hosts_are_delayed_until_a_second_after_its_last_wait() {
-    let mut rig = finished_request(Settings { max_traces: 600, ..Settings::default() });
+fn a_coordinator_wants_few_traces_while_its_queue_stands_and_all_soon_after() {
+    let mut rig = finished_request(Settings { memory: 1 << 20, ..Settings::default() });
+    let with_room = |rig: &Rig| rig.hosts.iter().filter(|host| host.shares.has_room()).count();
     crowd(&mut rig, Class::Slow);
-    rig.run(300);
+    rig.run(200);
     assert!(rig.core.stats().backlog > 0);
-    assert_eq!(busy_hosts(&rig), 0, "its peers may have the same cause to wait");
-    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 400);
-    rig.run(1_000);
-    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 0);
-    rig.run(3_000);
-    assert_eq!(busy_hosts(&rig), 8);
-    withdraw_crowd(&mut rig);
+    assert_eq!(with_room(&rig), 8, "a short wait shows nothing");
     rig.run(800);
-    assert_eq!((rig.core.stats().backlog, rig.core.stats().refused, busy_hosts(&rig)), (0, [0; 3], 8));
-    rig.run(400);
-    assert_eq!(busy_hosts(&rig), 0);
+    assert_eq!(with_room(&rig), 0);
+    assert!(rig.hosts.iter().all(|host| host.shares.highest_shed().is_none()), "a burst is no flood");
+    withdraw_crowd(&mut rig);
+    rig.run(8_000);
+    assert_eq!((rig.core.stats().backlog, rig.core.stats().refused, with_room(&rig)), (0, [0; 3], 8));
 }
 
 #[test]
@@ -215,8 +208,9 @@ fn a_withdrawn_trace_keeps_the_spans_that_its_new_coordinator_may_not_get() {
 #[test]
 fn a_slow_trace_that_turns_out_to_have_failed_is_asked_for_as_an_error() {
     let mut rig = finished_request(Settings { memory: 8 << 20, ..Settings::default() });
-    rig.fire(0, Class::Slow);
     crowd(&mut rig, Class::Slow);
+    rig.fire(0, Class::Slow);
+    rig.run(5);
     assert_eq!(rig.core.progress(TRACE).unwrap().state, "queued");
     assert_eq!(rig.collect(0, 200), ["2 spans"]);
     assert_eq!(rig.hosts[1].asked_as, Some(Class::Error));
@@ -228,19 +222,6 @@ fn a_part_reads_and_begins_a_bounded_number_of_traces_in_one_turn() {
     flood(&mut rig, Class::Slow, 15_000);
     let stats = rig.core.stats();
     assert_eq!((stats.offers, stats.traces - stats.backlog), (6_000, 320));
-}
-
-#[test]
-fn a_trace_that_comes_pinned_is_held_only_when_its_pins_are_due_for_renewal() {
-    let mut rig = finished_request(Settings { memory: 1 << 20, ..Settings::default() });
-    rig.is_store_down = true;
-    crowd(&mut rig, Class::Error);
-    rig.hosts[0].offers_as_pinned = true;
-    rig.fire(0, Class::Slow);
-    rig.run(14_000);
-    assert_eq!((rig.core.progress(TRACE).unwrap().state, rig.hosts[1].holds_heard), ("queued", 0));
-    rig.run(5_000);
-    assert_eq!(rig.hosts[1].holds_heard, 1);
 }
 
 #[test]

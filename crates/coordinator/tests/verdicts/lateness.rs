@@ -214,7 +214,6 @@ fn known_issue_an_overloaded_coordinator_seals_within_seven_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: traces are judged twice")]
-fn known_issue_a_late_closing_round_costs_no_second_verdict() {
-    assert_eq!(waste(Trouble::Behind).verdicts, 0, "KNOWN ISSUE: traces are judged twice");
+fn a_late_closing_round_costs_no_second_verdict() {
+    assert_eq!(waste(Trouble::Behind).verdicts, 0);
 }

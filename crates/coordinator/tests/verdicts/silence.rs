@@ -71,14 +71,14 @@ fn a_zones_hosts_that_fall_silent_do_not_cut_the_limit() {
     let mut rig = Rig::new(12);
     rig.hosts.iter_mut().for_each(|host| host.delay_ms = 80);
     rig.run(3000);
-    let limit = rig.core.stats().limit_bytes;
+    let limit = rig.core.stats().pull_window;
     rig.hosts[8..].iter_mut().for_each(|host| host.is_paused = true);
     let entry = rig.begin(0, 0, "");
     rig.end(&[entry], 0);
     rig.fire(0, Class::Error);
     for _ in 0..40 {
         rig.run(100);
-        assert_eq!(rig.core.stats().limit_bytes, limit, "at {} ms", rig.now_ms);
+        assert_eq!(rig.core.stats().pull_window, limit, "at {} ms", rig.now_ms);
     }
 }
 
@@ -88,7 +88,7 @@ fn dead_hosts_do_not_make_their_coordinator_seem_slow() {
     rig.pair(Via::Proxy);
     rig.hosts[4..].iter_mut().for_each(|host| host.is_paused = true);
     rig.collect(0, 900);
-    assert!(rig.core.stats().delay_us < 200_000, "{:?}", rig.core.stats());
+    assert!(rig.core.stats().round_trip_us < 50_000, "{:?}", rig.core.stats());
 }
 
 #[test]

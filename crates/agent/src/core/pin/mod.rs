@@ -18,7 +18,6 @@ use self::records::{Learnt, Records};
 pub use self::records::{Part, Place};
 pub use self::saved::{AskedPin, Doubts, SavedPin};
 pub use self::subscription::Subscription;
-use super::handover::Paced;
 use super::pin_redactor::PinRedactor;
 use super::related::Linked;
 use super::watch::LateLoss;
@@ -97,11 +96,13 @@ pub struct Asked {
     pub since_ms: u64,
     /// When the last live subscriber vanished.
     pub orphaned_ms: Option<u64>,
+    /// When a coordinator that does not subscribe last said that the trace waits its turn there, or zero.
+    pub queued_ms: u64,
 }
 
 impl Asked {
     pub fn new(trigger: Trigger, since_ms: u64) -> Self {
-        Self { trigger, since_ms, orphaned_ms: None }
+        Self { trigger, since_ms, orphaned_ms: None, queued_ms: 0 }
     }
 }
 
@@ -178,7 +179,6 @@ pub struct Pin {
     pub ending: bool,
     pub offered: Option<Offered>,
     pub informed: Informed,
-    pub paced: Option<Paced>,
     pub late: LateOffers,
     pub listing: Listing,
 }
@@ -203,7 +203,6 @@ impl Pin {
             ending: false,
             offered: None,
             informed: Informed::default(),
-            paced: None,
             late: LateOffers::default(),
             listing: Listing::default(),
         }

@@ -1,6 +1,6 @@
 //! Why a pin exists, and when it must next be looked at.
 
-use super::{Pin, Subscription};
+use super::{Asked, Pin, Subscription};
 
 /// A link loses nothing, and pings find a dead coordinator, so one that is live and has not answered is most likely
 /// behind. A repeat only adds to its queue, and the wait for the next doubles.
@@ -14,6 +14,8 @@ const MOVE_AFTER_MS: u64 = 700;
 const SECOND_OFFER_MS: u64 = 1_000;
 /// A host that was only asked gives the trace's origin this long to offer it to another coordinator.
 const ORPHAN_MS: u64 = 2_000;
+/// It gives a coordinator that has the trace in its queue this long to ask for it.
+const QUEUED_ORPHAN_MS: u64 = 10_000;
 
 /// A pin can have several reasons to exist at once. Its phase is the first of these that holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +71,9 @@ impl Pin {
             Timer::Orphan => {
                 // A subscriber that is only silent may be about to seal the trace.
                 let is_own = self.late.is_origin && self.subscriptions.is_empty();
-                Some(self.asked?.orphaned_ms? + if is_own { 0 } else { ORPHAN_MS })
+                let Asked { orphaned_ms, queued_ms, .. } = self.asked?;
+                Some(orphaned_ms? + if is_own { 0 } else { ORPHAN_MS })
+                    .max((queued_ms > 0).then_some(queued_ms + QUEUED_ORPHAN_MS))
             }
             Timer::Hold => Some(self.held?.until_ms),
             Timer::LateWork { running_interval_ms } => {

@@ -4,7 +4,7 @@ use super::*;
 
 fn all_full() -> Rig {
     let mut rig = Rig::new(MIN_POOL_BYTES);
-    (0..LINKS).for_each(|link| rig.receive(link, ToAgent::Full(true)));
+    (0..LINKS).for_each(|link| rig.receive(link, wanting(0.999)));
     rig
 }
 
@@ -71,7 +71,7 @@ fn an_orphan_waits_for_its_origins_offer_only_while_the_next_coordinator_is_full
         rig.agent.link_down(rig.now, first);
         rig.wait(5_000);
         assert_eq!(rig.offers(), []);
-        rig.receive(second, ToAgent::Full(stays_full));
+        rig.receive(second, wanting(if stays_full { 0.999 } else { 1.0 }));
         rig.wait(further_ms);
         assert_eq!(rig.offered_to(), [second]);
     }

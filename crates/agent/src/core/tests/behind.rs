@@ -82,7 +82,7 @@ fn a_shedding_coordinators_slow_triggers_are_refused_after_a_second_for_want_of_
     rig.fire(4, Class::Slow);
     assert_eq!([1, 2, 3, 4].map(|trace| rig.is_pinned(trace)), [true; 4]);
 
-    rig.receive(0, ToAgent::Shedding(Some(u16::MAX)));
+    rig.receive(0, shedding(0.999));
     assert_eq!([1, 2, 3, 4].map(|trace| rig.is_pinned(trace)), [false, true, true, true]);
     assert_eq!(rig.refused(Class::Slow, RefusalReason::Overload), 1);
     rig.offers();

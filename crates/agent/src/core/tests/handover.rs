@@ -1,71 +1,64 @@
-//! The pace at which a dead coordinator's settling traces are offered to its heirs.
-
-use backtrail_wire::link::Pace;
+//! When a dead or stalled coordinator's settling traces are offered to its heirs.
 
 use super::*;
 
-/// Round 5 names the trace, and round 6 says that every host has answered those before `pinned_before`.
-fn settling(is_origin: bool, pinned_before: u64) -> Rig {
-    settling_as(Class::Slow, is_origin, pinned_before)
-}
-
-fn settling_as(class: Class, is_origin: bool, pinned_before: u64) -> Rig {
+/// The trace's coordinator has pulled it and called its roll, so long ago.
+fn settling(class: Class, age_ms: u64) -> Rig {
     let ([first, ..], mut rig) = (owners(1), Rig::new(MIN_POOL_BYTES));
     rig.record(&[begin(1, 1, 0), end(1, 1)]);
-    if is_origin {
-        rig.fire(1, class);
-    }
+    rig.fire(1, class);
     rig.ask(first, 1, class);
-    for (round, traces, pinned_before) in [(5, &[1][..], 5), (6, &[], pinned_before)] {
-        let ToAgent::RollCall(call) = roll_call(traces, &[]) else { panic!() };
-        let pace = Some(Pace { pinned_before, wait_ms: 6_000 });
-        rig.receive(first, ToAgent::RollCall(Box::new(RollCall { round, pace, ..*call })));
-    }
+    rig.call_roll(first, &[1]);
+    rig.wait(age_ms);
+    rig.receive(first, ToAgent::Pong);
     rig.offers();
     rig
 }
 
-fn heirs(rig: &mut Rig) -> Vec<(usize, bool)> {
-    rig.offers().into_iter().map(|(link, offer)| (link, offer.is_pinned)).collect()
+/// How long after its coordinator has stopped the trace is offered to the next, in tenths of a second.
+fn moves_after(rig: &mut Rig) -> u64 {
+    let [first, second, _] = owners(1);
+    rig.paused[first] = true;
+    let has_moved = |_: &u64| {
+        rig.wait(100);
+        rig.offered_to() == [second]
+    };
+    (1..100).find(has_moved).expect("it moves")
 }
 
 #[test]
-fn a_trace_that_is_pinned_everywhere_outwaits_a_stall_and_goes_to_its_heir_from_its_origin_first() {
-    let [first, second, _] = owners(1);
-    for (is_origin, is_reset, due_ms) in [(true, false, 1_700), (false, true, 7_500)] {
-        let mut rig = settling(is_origin, 6);
-        rig.paused[first] = true;
-        if is_reset {
-            rig.agent.link_down(rig.now, first);
-        }
-        rig.wait(due_ms - 1);
-        assert_eq!(heirs(&mut rig), []);
-        rig.wait(50);
-        assert_eq!(heirs(&mut rig), [(second, true)]);
+fn a_slow_trace_that_is_pinned_everywhere_outwaits_a_stall_unless_that_would_make_it_late() {
+    let tenths = [0, 2_000, 6_000, 7_000].map(|age_ms| moves_after(&mut settling(Class::Slow, age_ms)));
+    assert_eq!(tenths, [7, 23, 10, 7]);
+}
+
+#[test]
+fn an_error_outwaits_a_stall_only_in_a_tier_that_has_lately_had_one() {
+    for class in [Class::Error, Class::Manual] {
+        assert_eq!(moves_after(&mut settling(class, 2_000)), 7);
+        let mut rig = settling(class, 2_000);
+        rig.agent.links[owners(1)[2]].woke_ms = Some(rig.now.ms);
+        assert_eq!(moves_after(&mut rig), 23);
     }
 }
 
 #[test]
-fn a_trace_whose_roll_call_some_host_may_have_missed_goes_at_once() {
-    let ([first, second, _], mut rig) = (owners(1), settling(true, 5));
-    rig.agent.link_down(rig.now, first);
-    rig.advance();
-    assert_eq!(heirs(&mut rig), [(second, false)]);
-}
-
-#[test]
-fn neither_a_new_trigger_nor_a_host_that_is_leaving_nor_a_new_link_waits() {
+fn neither_a_new_trigger_nor_a_host_that_is_leaving_nor_a_new_link_nor_a_closed_one_waits() {
     let [first, second, _] = owners(1);
-    for (case, owner) in [second, second, first].into_iter().enumerate() {
-        let mut rig = settling(true, 6);
+    for (case, owner) in [second, second, first, second].into_iter().enumerate() {
+        let mut rig = settling(Class::Slow, 2_000);
         rig.paused[first] = true;
         rig.wait(1_000);
-        assert_eq!(heirs(&mut rig), []);
-        rig.paused[first] = case < 2;
+        assert_eq!(rig.offers(), []);
+        rig.paused[first] = case != 2;
         match case {
             0 => rig.fire(1, Class::Error),
             1 => rig.agent.hurry(),
-            _ => rig.agent.link_up(rig.now, first),
+            2 => {
+                rig.agent.link_up(rig.now, first);
+                rig.agent.receive(rig.now, first, ToAgent::Pong);
+            }
+            _ => rig.agent.link_down(rig.now, first),
         }
         rig.advance();
         rig.wait(0);
@@ -75,34 +68,26 @@ fn neither_a_new_trigger_nor_a_host_that_is_leaving_nor_a_new_link_waits() {
 
 #[test]
 fn a_loss_of_power_beside_full_heirs_leaves_them_time_for_the_oldest_slow_trace() {
-    let ([first, second, _], mut rig) = (owners(1), settling(true, 6));
-    rig.receive(second, ToAgent::Full(true));
-    rig.wait(6_000);
-    rig.paused[first] = true;
-    rig.wait(2_300);
-    assert_eq!(heirs(&mut rig), [(second, true)]);
+    let mut rig = settling(Class::Slow, 6_000);
+    rig.receive(owners(1)[1], wanting(0.999));
+    assert!(moves_after(&mut rig) <= 23);
 }
 
 #[test]
-fn an_error_leaves_a_dead_coordinator_as_soon_as_it_would_outside_a_storm() {
+fn a_host_that_was_only_asked_offers_a_dead_coordinators_trace_unless_an_heir_holds_it() {
     let [first, second, _] = owners(1);
-    for class in [Class::Error, Class::Manual] {
-        for (is_origin, is_reset, due_ms) in [(true, true, 0), (true, false, 750), (false, true, 2_050)] {
-            let mut rig = settling_as(class, is_origin, 6);
-            rig.paused[first] = true;
-            if is_reset {
-                rig.agent.link_down(rig.now, first);
-            }
-            rig.wait(due_ms);
-            assert_eq!(heirs(&mut rig), [(second, true)]);
+    for (is_held, due_ms) in [(false, 2_050), (true, 11_050)] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        rig.record(&[begin(1, 1, 0), end(1, 1)]);
+        rig.ask(first, 1, Class::Error);
+        rig.agent.link_down(rig.now, first);
+        rig.wait(1_000);
+        if is_held {
+            rig.receive(second, roll_call(&[], &[1]));
         }
+        rig.wait(due_ms - 1_100);
+        assert_eq!(rig.offered_to(), [0; 0]);
+        rig.wait(100);
+        assert_eq!(rig.offered_to(), [second]);
     }
-}
-
-#[test]
-fn a_slow_trace_leaves_a_dead_coordinator_at_once_in_a_storm() {
-    let ([first, second, _], mut rig) = (owners(1), settling(true, 6));
-    rig.agent.link_down(rig.now, first);
-    rig.advance();
-    assert_eq!(heirs(&mut rig), [(second, true)]);
 }

@@ -37,7 +37,7 @@ mod watch;
 use backtrail_model::record::{Body, Header, Record, records};
 use backtrail_model::{Cause, Counts, RefusalReason, Ticket, Trigger, TriggerId, rendezvous};
 use backtrail_rules::Rules;
-use backtrail_wire::link::{Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall};
+use backtrail_wire::link::{Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, Share, Shares};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
@@ -334,4 +334,14 @@ fn as_otlp(piece: &Piece) -> Vec<u8> {
         Record { body, ..record }.append_to(&mut out);
     }
     out
+}
+
+/// What a coordinator says that wants so much of its traces, and refuses none.
+fn wanting(fraction: f64) -> ToAgent {
+    ToAgent::Shares(Shares { wanted: Share::of(fraction), ..Shares::default() })
+}
+
+/// The same for one that takes only so much of its slow traces.
+fn shedding(fraction: f64) -> ToAgent {
+    ToAgent::Shares(Shares { wanted: Share::of(fraction), slow: Share::of(fraction), ..Shares::default() })
 }

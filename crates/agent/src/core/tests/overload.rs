@@ -98,7 +98,7 @@ fn changing_weights_cost_no_more_with_ten_times_the_waiting_traces() {
             for version in 1..=200 {
                 let members = vec![(identity.clone(), version as u8 % 100)];
                 rig.receive(0, ToAgent::Tier(Arc::new(Tier { version, members })));
-                rig.receive(1, ToAgent::Busy(version % 2 == 0));
+                rig.receive(1, wanting(0.5 / (1 + version % 2) as f64));
                 rig.wait(50);
             }
         })
@@ -111,7 +111,7 @@ fn changing_weights_cost_no_more_with_ten_times_the_waiting_traces() {
 #[test]
 fn a_shedding_coordinators_slow_traces_are_refused_and_counted_where_they_fire() {
     let mut rig = with_one_coordinator();
-    rig.receive(0, ToAgent::Shedding(Some(1 << 14)));
+    rig.receive(0, shedding(0.25));
     fire_all(&mut rig, 1..2_001, Class::Slow);
     let offered: Vec<_> = rig.offers().into_iter().map(|(_, offer)| offer.trace).collect();
     assert!((400..600).contains(&offered.len()), "{}", offered.len());
@@ -119,7 +119,7 @@ fn a_shedding_coordinators_slow_traces_are_refused_and_counted_where_they_fire()
     assert_eq!(rig.refused(Class::Slow, RefusalReason::Overload), 2_000 - offered.len() as u64);
     assert_eq!(rig.agent.status().pins, offered.len() as u64);
 
-    rig.receive(0, ToAgent::Shedding(None));
+    rig.receive(0, shedding(1.0));
     fire_all(&mut rig, 2_001..2_101, Class::Slow);
     assert_eq!(rig.offers().len(), 100);
 }
@@ -127,7 +127,7 @@ fn a_shedding_coordinators_slow_traces_are_refused_and_counted_where_they_fire()
 #[test]
 fn shedding_spares_errors_rare_kinds_and_traces_that_are_being_collected() {
     let mut rig = with_one_coordinator();
-    rig.receive(0, ToAgent::Shedding(Some(0)));
+    rig.receive(0, shedding(0.0));
     fire_all(&mut rig, 1..101, Class::Slow);
     assert_eq!(rig.offers().len(), 1);
 
@@ -141,15 +141,33 @@ fn shedding_spares_errors_rare_kinds_and_traces_that_are_being_collected() {
 }
 
 #[test]
-fn one_flooded_coordinator_sheds_nothing_while_its_peers_have_room() {
+fn one_flooded_coordinator_sheds_nothing_while_a_peer_has_room() {
     let mut rig = Rig::new(64 << 20);
     rig.agent.links.iter_mut().for_each(|link| link.weight = 100);
-    rig.receive(0, ToAgent::Shedding(Some(0)));
+    rig.receive(0, shedding(0.0));
+    rig.receive(1, wanting(0.999));
     fire_all(&mut rig, 1..301, Class::Slow);
     assert_eq!(rig.refused(Class::Slow, RefusalReason::Overload), 0);
-    rig.receive(1, ToAgent::Full(true));
+    assert!(!rig.offered_to().contains(&0));
+    rig.receive(2, wanting(0.999));
     fire_all(&mut rig, 301..601, Class::Slow);
     assert!((70..130).contains(&rig.refused(Class::Slow, RefusalReason::Overload)));
+}
+
+#[test]
+fn while_errors_are_shed_no_slow_trace_is_offered_and_every_manual_one_is() {
+    let mut rig = with_one_coordinator();
+    rig.receive(
+        0,
+        ToAgent::Shares(Shares { wanted: Share::NONE, slow: Share::NONE, errors: Share::of(0.5), kept: Share::ALL }),
+    );
+    let offered = [(0, Class::Slow), (1_000, Class::Error), (2_000, Class::Manual)].map(|(after, class)| {
+        fire_all(&mut rig, after + 1..after + 401, class);
+        let offered = rig.offers().len() as u64;
+        assert_eq!(offered + rig.refused(class, RefusalReason::Overload), 400);
+        offered
+    });
+    assert!(matches!(offered, [0, 170..=230, 400]), "{offered:?}");
 }
 
 fn queued(trace: u64) -> ToAgent {

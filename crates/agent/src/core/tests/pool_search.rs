@@ -143,7 +143,7 @@ fn a_baseline_rule_takes_only_healthy_requests_at_the_lowest_rank_and_is_shed_fi
     };
     assert_eq!(serve(&mut rig, 1, flag::ENTRY), [backtrail_model::Rank::Related]);
     assert_eq!(serve(&mut rig, 2, flag::FAILED), []);
-    rig.receive(0, ToAgent::Full(true));
+    rig.receive(0, wanting(0.999));
     assert_eq!(serve(&mut rig, 3, 0), []);
     assert_eq!(serve(&mut rig, 4, flag::ENTRY | flag::CANCELLED), [backtrail_model::Rank::Slow]);
     rig.store(1, Class::Slow, None);

@@ -53,23 +53,6 @@ fn a_trace_leaves_a_coordinator_with_no_weight_that_has_not_finished_it_in_700_m
     assert_eq!(rig.offered_to(), [1]);
 }
 
-#[test]
-fn a_deep_cut_moves_the_waiting_traces_that_changed_owner_and_a_small_one_moves_none() {
-    for (weight, moved) in [(60, 0..=0), (25, 34..=46)] {
-        let mut rig = rig();
-        rig.receive(0, table(1, [100, 0, 0]));
-        for trace in 1..=50 {
-            rig.fire(trace, Class::Error);
-            rig.ask(0, trace, Class::Error);
-        }
-        assert_eq!(rig.offered_to(), [0; 50]);
-        rig.receive(1, table(2, [weight, 100, 0]));
-        rig.wait(1_100);
-        let offered = rig.offered_to();
-        assert!(moved.contains(&offered.len()) && offered.iter().all(|&link| link == 1), "{offered:?}");
-    }
-}
-
 /// The coordinators in the order of their claims on a trace.
 fn choices(trace: u64) -> [usize; LINKS] {
     let mut links = std::array::from_fn(|link| link);
@@ -78,45 +61,20 @@ fn choices(trace: u64) -> [usize; LINKS] {
 }
 
 #[test]
-fn a_new_trace_passes_a_busy_coordinator_for_its_second_choice_and_no_further() {
-    for (busy, chosen) in [(&[0][..], 1), (&[1], 0), (&[0, 1], 0), (&[0, 2], 1), (&[0, 1, 2], 0)] {
+fn a_new_trace_that_its_owner_does_not_want_goes_to_its_best_choice_with_room() {
+    for (short, chosen) in [(&[0][..], 1), (&[1], 0), (&[0, 1], 2), (&[0, 2], 1), (&[0, 1, 2], 0)] {
         let mut rig = rig();
         rig.receive(0, table(1, [100; LINKS]));
-        busy.iter().for_each(|&choice| rig.receive(choices(1)[choice], ToAgent::Busy(true)));
+        short.iter().for_each(|&choice| rig.receive(choices(1)[choice], wanting([0.0, 0.999, 0.999][choice])));
         rig.fire(1, Class::Error);
-        assert_eq!(rig.offered_to(), [choices(1)[chosen]], "{busy:?}");
+        assert_eq!(rig.offered_to(), [choices(1)[chosen]], "{short:?}");
     }
 }
 
 #[test]
-fn a_young_trace_is_withdrawn_from_a_busy_coordinator_once_and_an_old_one_stays() {
-    let [first, second, _] = choices(1);
-    for (age_ms, moved) in [(100, true), (1_500, true), (2_500, false)] {
-        let mut rig = rig();
-        rig.receive(0, table(1, [100; LINKS]));
-        rig.fire(1, Class::Error);
-        rig.ask(first, 1, Class::Error);
-        rig.wait(age_ms);
-        rig.receive(first, ToAgent::Busy(true));
-        rig.wait(700);
-        let withdrawn = rig.take(|link, message| matches!(message, ToCoordinator::Withdrawn { .. }).then_some(link));
-        assert_eq!(withdrawn, [first][..moved.into()]);
-        assert_eq!(rig.offered_to(), [first, second][..1 + usize::from(moved)]);
-        if moved {
-            rig.release(first, 1, Outcome::Later);
-            rig.ask(second, 1, Class::Error);
-            rig.receive(first, ToAgent::Busy(false));
-            rig.receive(second, ToAgent::Busy(true));
-            rig.wait(1_000);
-            assert!(rig.offered_to().is_empty() && rig.is_pinned(1));
-        }
-    }
-}
-
-#[test]
-fn a_trace_that_waits_for_a_first_export_leaves_only_a_coordinator_with_under_a_quarter_of_its_weight() {
+fn a_small_share_moves_no_trace_that_has_been_offered_and_a_weight_of_zero_does() {
     let [first, second, third] = choices(1);
-    for (age_ms, is_called, last_weight) in [(900, true, 0), (2_500, false, 0), (900, true, 24), (2_500, false, 6)] {
+    for (age_ms, is_called) in [(100, false), (900, true), (2_500, false)] {
         let (mut rig, mut weights) = (rig(), [100; LINKS]);
         rig.receive(0, table(1, weights));
         rig.fire(1, Class::Error);
@@ -125,16 +83,38 @@ fn a_trace_that_waits_for_a_first_export_leaves_only_a_coordinator_with_under_a_
             rig.call_roll(first, &[1]);
         }
         rig.wait(age_ms);
-        (weights[first], weights[third]) = (25, 0);
+        (weights[first], weights[third]) = (1, 0);
         rig.receive(0, table(2, weights));
-        rig.receive(first, ToAgent::Busy(true));
+        rig.receive(first, wanting(0.0));
         rig.wait(1_000);
         assert_eq!(rig.offered_to(), [first]);
-        weights[first] = last_weight;
+        weights[first] = 0;
+        rig.receive(second, wanting(if age_ms < 500 { 0.0 } else { 1.0 }));
         rig.receive(0, table(3, weights));
         rig.wait(1_000);
-        assert_eq!(rig.offered_to(), [second]);
+        let withdrawn = rig.take(|link, message| matches!(message, ToCoordinator::Withdrawn { .. }).then_some(link));
+        assert_eq!((rig.offered_to(), withdrawn), (vec![second], vec![first]));
     }
+}
+
+#[test]
+fn a_trace_that_its_coordinator_cannot_keep_goes_once_to_a_peer_with_room_and_to_no_other() {
+    let [first, second, third] = choices(1);
+    let mut rig = rig();
+    rig.receive(0, table(1, [100; LINKS]));
+    rig.fire(1, Class::Error);
+    rig.ask(first, 1, Class::Error);
+    [second, third].into_iter().for_each(|link| rig.receive(link, wanting(0.0)));
+    rig.receive(first, ToAgent::Shares(Shares { wanted: Share::NONE, kept: Share::NONE, ..Shares::default() }));
+    rig.wait(3_000);
+    assert_eq!(rig.offered_to(), [first]);
+    rig.receive(third, wanting(1.0));
+    rig.wait(100);
+    assert_eq!(rig.offered_to(), [third]);
+    rig.ask(third, 1, Class::Error);
+    rig.receive(first, wanting(1.0));
+    rig.wait(3_000);
+    assert_eq!(rig.offered_to(), [0; 0]);
 }
 
 #[test]
@@ -142,29 +122,9 @@ fn a_trigger_on_a_second_host_goes_to_the_busy_coordinator_that_is_collecting_it
     let ([first, ..], mut rig) = (choices(1), rig());
     rig.receive(0, table(1, [100; LINKS]));
     rig.ask(first, 1, Class::Error);
-    rig.receive(first, ToAgent::Busy(true));
+    rig.receive(first, wanting(0.0));
     rig.fire(1, Class::Error);
     assert_eq!(rig.offered_to(), [first]);
-}
-
-#[test]
-fn a_full_coordinator_takes_waiting_traces_only_from_one_with_no_weight() {
-    let [first, second, third] = choices(1);
-    let mut rig = rig();
-    rig.receive(0, table(1, [100; LINKS]));
-    (0..LINKS).for_each(|link| rig.receive(link, ToAgent::Full(true)));
-    rig.receive(first, ToAgent::Busy(true));
-    rig.fire(1, Class::Error);
-    rig.ask(first, 1, Class::Error);
-    let mut weights = [100; LINKS];
-    (weights[first], weights[third]) = (1, 0);
-    rig.receive(0, table(2, weights));
-    rig.wait(1_000);
-    assert_eq!(rig.offered_to(), [first]);
-    weights[first] = 0;
-    rig.receive(0, table(3, weights));
-    rig.wait(1_000);
-    assert_eq!(rig.offered_to(), [second]);
 }
 
 #[test]
@@ -179,9 +139,9 @@ fn a_coordinator_with_no_weight_stands_in_for_a_silent_one() {
 }
 
 #[test]
-fn work_that_a_roll_call_awaits_goes_to_its_caller_unless_that_has_lost_half_its_weight() {
+fn work_that_a_roll_call_awaits_goes_to_its_caller_unless_that_has_no_weight() {
     let [owner, _, caller] = choices(1);
-    for (weight, chosen) in [(100, caller), (50, caller), (49, owner), (0, owner)] {
+    for (weight, chosen) in [(100, caller), (1, caller), (0, owner)] {
         let (mut rig, mut weights) = (rig(), [100; LINKS]);
         rig.call_roll(caller, &[1]);
         weights[caller] = weight;
@@ -196,7 +156,7 @@ fn a_trace_is_not_withdrawn_from_a_silent_coordinator_for_one_that_may_be_cut_of
     let mut rig = rig();
     rig.receive(0, table(1, [100, 0, 0]));
     rig.agent.link_down(rig.now, 2);
-    (0..2).for_each(|link| rig.receive(link, ToAgent::Full(true)));
+    (0..2).for_each(|link| rig.receive(link, wanting(0.999)));
     rig.paused[0] = true;
     rig.fire(1, Class::Error);
     rig.wait(1_000);

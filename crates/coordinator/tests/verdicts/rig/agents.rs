@@ -67,7 +67,6 @@ pub struct Host {
     /// A host that is short of pins is crowded in any case.
     pub is_crowded: bool,
     /// Its offers say that an earlier coordinator has pinned the trace on every host.
-    pub offers_as_pinned: bool,
     /// Its offers were made this long before they are read.
     pub offer_age_ms: u64,
     /// The visits that each of its answers tells of.
@@ -95,7 +94,7 @@ pub struct Host {
     /// And those from such a log that came as its watch ended.
     pub last_looks_heard: usize,
     pub holds_heard: usize,
-    pub is_told_busy: bool,
+    pub shares: backtrail_wire::link::Shares,
     pub asked_as: Option<Class>,
     /// For its pieces, and those that its asks have given back.
     pub links: Vec<backtrail_model::TraceId>,
@@ -134,7 +133,7 @@ impl Rig {
     }
 
     fn send_offer(&mut self, host: usize, reason: OfferReason, waited_ms: u32) {
-        let (is_pinned, made_at_ms) = (self.hosts[host].offers_as_pinned, self.now_ms - self.hosts[host].offer_age_ms);
+        let (is_pinned, made_at_ms) = (false, self.now_ms - self.hosts[host].offer_age_ms);
         let offer = Offer { trace: self.trace, reason, waited_ms, is_pinned, crumbs: Default::default(), made_at_ms };
         self.send(host, ToCoordinator::Offer(Box::new(offer)));
     }
@@ -220,7 +219,7 @@ impl Rig {
             }
             ToAgent::LostEntries(lost) => host.lost_entries.push(lost),
             ToAgent::Follow(wanted) => host.followed_since_ms = Some(wanted.since_ms),
-            ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,
+            ToAgent::Shares(shares) => host.shares = shares,
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}
         }

@@ -1,0 +1,335 @@
+//! The one rule: a coordinator takes as many traces as it finishes.
+//!
+//! Its *capacity* is the rate at which it gets work done while work waits. Pulling a trace counts for a part of that work, and
+//! committing it for the rest. The true parts depend on what is short, but they cease to matter once both rates are the same.
+//! Every trace that it has is charged whole, so the packs that fall due in five seconds count now.
+
+use std::collections::VecDeque;
+
+use backtrail_model::{Rank, TraceId};
+use backtrail_wire::link::{Share, Shares};
+
+use super::mean::{Rate, Spell, follow, seconds};
+use super::{Commits, HOLD_AFTER, Pulls};
+use crate::time::{Instant, LONG_AGO, Micros, millis};
+
+/// It is 0.2 on a small fleet's link, and 0.45 on the CPU. Too much would let a burst of pulls pass for capacity.
+const PULLS_PART: f64 = 0.25;
+/// Packs are committed in lumps, so the capacity follows the work done over this long, once that much is known.
+const MEASURED_OVER: Micros = millis(3_000);
+/// By then every agent has heard of a share.
+const HEARD_IN_PERIODS: usize = 5;
+/// Any less is a standstill, which shows nothing of the rate after it.
+const LEAST_PER_S: f64 = 20.0;
+/// An overloaded coordinator's queues can run empty for a moment, which must not draw its peers' traces to it.
+const NO_ROOM_FOR: Micros = millis(3_000);
+/// The capacity is taken to grow by this share in each second in which no work waits. An excess shows only an export delay
+/// later, so it grows slowly for the first [`PROBED_FOR`].
+const GROWTH: (f64, f64) = (0.04, 0.12);
+const PROBED_FOR: Micros = millis(10_000);
+/// Beyond its wait for a first export, a trace should take this long. Further ones go to a peer that has room.
+const WANTED_DELAY: Micros = millis(1_500);
+/// Work that has waited no longer than this gives no trace to a peer. Nor does a pause, which says nothing of the rate after it.
+const STUMBLE: Micros = millis(500);
+/// A coordinator that gives traces to its peers keeps this much work. It must still seal the others, in case a host has died.
+const KEPT: Micros = millis(3_000);
+/// An excess is worked off in about this time.
+const SETTLES_IN: Micros = millis(2_000);
+/// A *flood* begins once traces would take this long beyond that wait, and so many have waited for longer than a stall lasts.
+const FLOOD_DELAY: Micros = millis(4_000);
+const FLOOD_BACKLOG: (u64, Micros) = (2_000, millis(2_500));
+/// The arrivals in a flood, as shares of the capacity. To stop them would leave the store idle an export delay later.
+const IN_A_FLOOD: (f64, f64) = (0.9, 1.1);
+/// In a flood, a trace that has yet to begin counts so many times, which keeps that queue too short to need holds.
+const QUEUED_COUNTS: f64 = 4.0;
+/// A flood ends once nothing has been shed for this long, by when the last seals have reached the store too.
+const CALM_FOR: Micros = millis(7_000);
+/// Errors are shed only once they alone have exceeded the capacity for this long. A burst is over sooner.
+const ERRORS_LASTING: Micros = millis(7_000);
+/// The traces of this share show how many there are in all.
+const LEAST_SHARE: f64 = 1.0 / 64.0;
+/// A trace of a class that is being shed is refused once it has waited this long in a queue.
+pub(crate) const LONGEST_WAIT_IN_A_FLOOD: Micros = millis(1_500);
+
+/// What a coordinator is short of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Bottleneck {
+    #[default]
+    None,
+    /// Traces wait to be pulled.
+    Pulls,
+    /// Seals wait to be committed.
+    Commits,
+}
+
+/// Counts of the traces that have come in good time. A failover's are no sign of a lasting load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Arrivals {
+    /// New traces within each of the [`Shares`].
+    wanted: u64,
+    slow: u64,
+    errors: u64,
+    /// Manual triggers and work on stored traces, which are never shed.
+    other: u64,
+}
+
+impl Arrivals {
+    /// Work on a stored trace has no `rank`.
+    pub(crate) fn count(&mut self, trace: TraceId, rank: Option<Rank>, shares: Shares) {
+        match rank {
+            Some(Rank::Related | Rank::Slow) => self.slow += u64::from(shares.slow.has(trace)),
+            Some(Rank::Error) => self.errors += u64::from(shares.errors.has(trace)),
+            Some(Rank::Manual) | None => return self.other += 1,
+        }
+        self.wanted += u64::from(shares.wanted.has(trace));
+    }
+}
+
+impl std::iter::Sum for Arrivals {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |a, b| Self {
+            wanted: a.wanted + b.wanted,
+            slow: a.slow + b.slow,
+            errors: a.errors + b.errors,
+            other: a.other + b.other,
+        })
+    }
+}
+
+/// The traces a second that would come if their share were whole.
+#[derive(Clone, Copy, Debug, Default)]
+struct Demand {
+    within_share: Rate,
+    mean_shed: f64,
+}
+
+impl Demand {
+    fn note(&mut self, count: u64, share: Share, elapsed: Micros) -> f64 {
+        self.within_share.note(count, elapsed);
+        follow(&mut self.mean_shed, 1.0 - share.fraction(), elapsed, Rate::OVER);
+        self.within_share.per_s / (1.0 - self.mean_shed).max(LEAST_SHARE)
+    }
+}
+
+/// What a coordinator has at the end of a period.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Load {
+    pub arrivals: Arrivals,
+    /// All its traces, and those that have yet to begin.
+    pub traces: u64,
+    pub queued: u64,
+    /// The usual wait for a first export.
+    pub export_wait: Micros,
+    /// Hosts that many traces cross will soon be short of pins.
+    pub are_hosts_crowded: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Capacity {
+    /// Infinite until work has had to wait.
+    per_s: f64,
+    measured_at: Instant,
+    /// For how long work has lately waited.
+    measured_for: Micros,
+    bottleneck: Bottleneck,
+    /// The traces that were pulled, and those that were committed: lately, and over the last ten seconds or so.
+    lately_per_s: [f64; 2],
+    usual_per_s: [f64; 2],
+    /// As in [`Arrivals`].
+    demands: [Demand; 4],
+    recent_errors: VecDeque<(Instant, f64)>,
+    queued: Spell,
+    waiting: Spell,
+    crowded: Spell,
+    limited: Spell,
+    shed_at: Instant,
+    paused_at: Instant,
+    /// Those of each recent period, newest first.
+    shares: [Shares; HEARD_IN_PERIODS],
+    /// More traces come than it has the capacity for.
+    is_exceeded: bool,
+}
+
+impl Default for Capacity {
+    fn default() -> Self {
+        Self {
+            per_s: f64::INFINITY,
+            measured_at: LONG_AGO,
+            measured_for: Micros::ZERO,
+            bottleneck: Bottleneck::None,
+            lately_per_s: [0.0; 2],
+            usual_per_s: [0.0; 2],
+            demands: Default::default(),
+            recent_errors: VecDeque::new(),
+            queued: Spell::default(),
+            waiting: Spell::default(),
+            crowded: Spell::default(),
+            limited: Spell::default(),
+            shed_at: LONG_AGO,
+            paused_at: LONG_AGO,
+            shares: Default::default(),
+            is_exceeded: false,
+        }
+    }
+}
+
+impl Capacity {
+    pub(crate) fn shares(&self) -> Shares {
+        self.shares[0]
+    }
+
+    /// The shares within which every agent offers, whatever it has heard so far. [`Arrivals`] counts by these.
+    pub(crate) fn sure_shares(&self) -> Shares {
+        let least = |of: fn(&Shares) -> Share| self.shares.iter().map(of).min().unwrap_or(Share::ALL);
+        Shares {
+            wanted: least(|it| it.wanted),
+            slow: least(|it| it.slow),
+            errors: least(|it| it.errors),
+            ..self.shares()
+        }
+    }
+
+    /// The highest rank whose traces are refused once they have waited for long.
+    pub(crate) fn flooded_rank(&self) -> Option<Rank> {
+        self.shares().highest_shed().filter(|_| self.is_exceeded)
+    }
+
+    /// Whether it can afford to collect so many traces twice, which frees their pins sooner. Only the packs of a storm's first
+    /// traces show that.
+    pub(crate) fn can_skip_waits(&self, traces: u64, now: Instant) -> bool {
+        traces < FLOOD_BACKLOG.0 || (now - self.measured_at > CALM_FOR && self.crowded.has_lasted(CALM_FOR, now))
+    }
+
+    pub(crate) fn bottleneck(&self) -> Bottleneck {
+        self.bottleneck
+    }
+
+    pub(crate) fn per_s(&self) -> Option<f64> {
+        Some(self.per_s).filter(|it| it.is_finite())
+    }
+
+    pub(crate) fn has_standing_queue(&self, now: Instant) -> bool {
+        self.queued.has_lasted(HOLD_AFTER, now)
+    }
+
+    /// Returns whether agents must be told of new [`Self::shares`].
+    pub(crate) fn end_period(
+        &mut self,
+        load: Load,
+        windows: (&Pulls, &Commits),
+        elapsed: Micros,
+        now: Instant,
+    ) -> bool {
+        let (Arrivals { wanted, slow, errors, other }, told, sure) = (load.arrivals, self.shares(), self.sure_shares());
+        let counts = [(wanted, sure.wanted), (slow, sure.slow), (errors, sure.errors), (other, Share::ALL)];
+        let [own, slow, errors, other] =
+            std::array::from_fn(|it| self.demands[it].note(counts[it].0, counts[it].1, elapsed));
+        self.recent_errors.push_back((now, errors));
+        while self.recent_errors.pop_front_if(|&mut (at, _)| now - at > ERRORS_LASTING).is_some() {}
+        let waiting = load.queued + windows.1.waiting() as u64;
+        self.queued.note(load.queued > 0, now);
+        self.waiting.note(waiting > 0, now);
+        self.crowded.note(load.are_hosts_crowded, now);
+        self.paused_at = if elapsed > STUMBLE { now } else { self.paused_at };
+        self.measure(windows, elapsed, now);
+
+        self.limited.note(self.bottleneck != Bottleneck::None, now);
+        self.is_exceeded = slow + errors + other > self.per_s;
+
+        let mut shares = Shares::default();
+        if now - self.shed_at < CALM_FOR || self.is_outrun(load, waiting, slow + errors + other, now) {
+            let traces = load.traces as f64 + (QUEUED_COUNTS - 1.0) * load.queued as f64;
+            let room = self.room_beside(traces, load.export_wait, IN_A_FLOOD) - other;
+            let are_errors_lasting = self.recent_errors.iter().all(|&(_, per_s)| per_s > self.proven_per_s());
+            if are_errors_lasting || told.errors < Share::ALL {
+                shares.errors = share_of(room, errors);
+            }
+            shares.slow = if shares.errors < Share::ALL { Share::NONE } else { share_of(room - errors, slow) };
+        }
+        // An overload can fill the hosts' pins before its first pack is due. To end the waits then would double the work.
+        if load.are_hosts_crowded && load.traces >= FLOOD_BACKLOG.0 && !windows.1.is_out(now) {
+            shares.slow = shares.slow.min(Share::of(LEAST_SHARE));
+        }
+        if shares.slow < Share::ALL {
+            self.shed_at = now;
+        }
+        let room = self.room_beside(load.traces as f64, load.export_wait, (0.0, f64::INFINITY));
+        let is_short = self.bottleneck != Bottleneck::None || own + other > self.per_s || told.wanted < Share::ALL;
+        let room = if is_short { room.min(IN_A_FLOOD.1 * self.per_s) } else { f64::INFINITY };
+        shares.kept = self.share_to_keep(load, now);
+        shares.wanted = share_of(room - other, own).min(shares.slow).min(shares.kept);
+        if now - self.measured_at < NO_ROOM_FOR {
+            shares.wanted = shares.wanted.min(Share::NEARLY_ALL);
+        }
+        let is_news = shares.differs_noticeably_from(told);
+        self.shares.rotate_right(1);
+        self.shares[0] = if is_news { shares } else { told };
+        is_news
+    }
+
+    fn measure(&mut self, (pulls, commits): (&Pulls, &Commits), elapsed: Micros, now: Instant) {
+        let rates = [pulls.per_s(), commits.per_s()];
+        for (place, per_s) in rates.into_iter().enumerate() {
+            follow(&mut self.lately_per_s[place], per_s, elapsed, MEASURED_OVER);
+            follow(&mut self.usual_per_s[place], per_s, elapsed, PROBED_FOR);
+        }
+        let (bottleneck, done_per_s) = if commits.is_behind(now) {
+            (Bottleneck::Commits, done(rates))
+        } else if self.has_standing_queue(now) && !commits.is_out(now) {
+            (Bottleneck::Pulls, done(rates).max(pulls.per_s()))
+        } else {
+            self.bottleneck = Bottleneck::None;
+            return self.grow(elapsed, now);
+        };
+        self.measured_for = (self.measured_for + elapsed).min(MEASURED_OVER);
+        let weight = seconds(elapsed.min(self.measured_for)) / seconds(self.measured_for);
+        let former = if self.per_s.is_finite() { self.per_s * (1.0 - weight) } else { 0.0 };
+        (self.per_s, self.bottleneck, self.measured_at) =
+            ((former + weight * done_per_s).max(LEAST_PER_S), bottleneck, now);
+    }
+
+    /// While no work waits, what was measured counts for ever less.
+    fn grow(&mut self, elapsed: Micros, now: Instant) {
+        let growth = if now - self.measured_at < PROBED_FOR { GROWTH.0 } else { GROWTH.1 };
+        let [pulled, committed] = self.lately_per_s;
+        self.per_s = (self.per_s * (growth * seconds(elapsed)).exp()).max(pulled.min(committed));
+        self.measured_for = (self.measured_for - elapsed / 3).max(Micros::ZERO);
+        if now - self.measured_at > 3 * PROBED_FOR {
+            self.per_s = f64::INFINITY;
+        }
+    }
+
+    /// A stall hardly lowers this.
+    fn proven_per_s(&self) -> f64 {
+        self.per_s.max(done(self.usual_per_s))
+    }
+
+    /// A trace that moves is pulled twice, so none does unless the last of them would be late.
+    fn share_to_keep(&self, Load { traces, export_wait, .. }: Load, now: Instant) -> Share {
+        let is_late = traces as f64 > self.per_s * seconds(export_wait + FLOOD_DELAY);
+        let is_lasting = self.limited.has_lasted(STUMBLE, now) && now - self.paused_at > CALM_FOR;
+        if is_late && is_lasting { share_of(self.per_s * seconds(KEPT), traces as f64) } else { Share::ALL }
+    }
+
+    /// A burst, a failover, a stall and an outage each leave a backlog too, but one that drains.
+    fn is_outrun(&self, load: Load, waiting: u64, arriving_per_s: f64, now: Instant) -> bool {
+        let per_s = self.proven_per_s();
+        (self.bottleneck != Bottleneck::None && arriving_per_s > per_s)
+            && (waiting >= FLOOD_BACKLOG.0 && self.waiting.has_lasted(FLOOD_BACKLOG.1, now))
+            && load.traces as f64 > per_s * seconds(load.export_wait + FLOOD_DELAY)
+    }
+
+    /// The arrivals a second that bring so many traces to the wanted delay, within these shares of the capacity.
+    fn room_beside(&self, traces: f64, export_wait: Micros, (least, most): (f64, f64)) -> f64 {
+        let spare_s = seconds(export_wait + WANTED_DELAY) - traces / self.per_s;
+        self.per_s * (1.0 + spare_s / seconds(SETTLES_IN)).clamp(least, most)
+    }
+}
+
+fn done([pulled, committed]: [f64; 2]) -> f64 {
+    PULLS_PART * pulled + (1.0 - PULLS_PART) * committed
+}
+
+fn share_of(room_per_s: f64, demand_per_s: f64) -> Share {
+    Share::of(if demand_per_s <= room_per_s { 1.0 } else { (room_per_s / demand_per_s).max(LEAST_SHARE) })
+}
