@@ -194,6 +194,11 @@ impl Capacity {
         self.shares().highest_shed().filter(|_| self.is_exceeded)
     }
 
+    /// More traces come than it can commit, and it does not know yet whether that will last.
+    pub(crate) fn may_be_flooded(&self) -> bool {
+        self.is_exceeded && self.bottleneck == Bottleneck::Commits && self.shares().highest_shed().is_none()
+    }
+
     /// Whether it can afford to collect so many traces twice, which frees their pins sooner. Only the packs of a storm's first
     /// traces show that.
     pub(crate) fn can_skip_waits(&self, traces: u64, now: Instant) -> bool {

@@ -68,9 +68,6 @@ impl Commits {
         self.median
     }
 
-    pub(crate) fn dbg(&self) -> String {
-        format!("{} {:?}", self.in_window, self.syncs.map(|it| it.0 / 1000))
-    }
     pub(crate) fn waiting(&self) -> usize {
         self.waiting.len()
     }

@@ -83,17 +83,6 @@ impl Coordinator {
         let (shares, bottleneck, are_hosts_late) =
             (self.capacity.shares(), self.capacity.bottleneck(), self.pulls.are_hosts_late());
         let (capacity, pulled, committed) = (self.capacity.per_s(), self.pulls.per_s(), self.commits.per_s());
-        if std::env::var_os("ADM").is_some() {
-            eprintln!(
-                "{} {} rtt {:?} {bottleneck:?} cap {:.0} x {pulled:.0} y {committed:.0} I {traces} q {backlog} walk {walking} win {} seals {} {shares:?}",
-                settings.identity.name,
-                now.0 / 1000,
-                round_trip.map(|it| it.0 / 1000),
-                capacity.unwrap_or(0.0),
-                self.pulls.window(),
-                format!("{} {}", self.commits.waiting(), self.commits.dbg())
-            );
-        }
         tracing::debug!(
             ?round_trip,
             ?bottleneck,

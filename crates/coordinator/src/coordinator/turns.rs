@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use super::Coordinator;
 use super::effects::Assumed;
-use crate::admission::Bottleneck;
 use crate::ids::{LinkId, part_of_ticket};
 use crate::part::{Errand, Giant, Input, Part, Quota, USUAL_BYTES};
 use crate::stats::Stats;
@@ -187,9 +186,7 @@ impl Coordinator {
             bulk_bytes: (limit_bytes / 2 / parts.min(GIANTS_AT_ONCE) as u64).clamp(1, settings.memory / 8),
             most_walking: self.pulls.window().div_ceil(parts as u64),
             committing: self.parts[number].committing,
-            yields_to_seals: self.commits.waiting() > 0
-                && self.capacity.bottleneck() == Bottleneck::Commits
-                && !self.is_flooded(),
+            yields_to_seals: self.commits.waiting() > 0 && self.capacity.may_be_flooded(),
             shares: self.capacity.sure_shares(),
             flooded_rank: self.capacity.flooded_rank(),
             longest_in_time: DELIVERY - self.pulls.walk_time() - self.commits.median() - SILENCE,

@@ -36,6 +36,7 @@ impl Rig {
                 awaited_since_unix_ms: Vec::new(),
                 goodbyes: Vec::new(),
                 sealer: 0,
+                succeeded_id: None,
                 identity: identity(place),
                 hosts: self.hosts[place],
                 delay_ms,
