@@ -12,6 +12,8 @@ mod offers;
 mod pulls;
 mod queue;
 mod ramp;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use admitted::Admitted;
 pub use capacity::Bottleneck;
