@@ -60,6 +60,7 @@ Stalls are not a shortage, and the tier made one of them. Each silence of 700 ms
 - **The time of a sync is no measure of an idle commit on a full link.** Syncs took up to 2 s there, so the window uses the quickest of four.
 - **The quickest hosts cannot show a narrow link of a coordinator that has few traces,** since idle links count as prompt. With that signal the window stayed at 8,000, and 428 traces were late in `pressure-slow`.
 - **Dividing arrivals by the share overshoots.** Agents hear of a larger share late, so the demand read a third of the truth and the share jumped to 100%.
+- **The window can hide the sign that it is full.** Slow seals may fill 0.7 s of it, and the store counted as behind only with a seal older than that. A load of 1.2 times the capacity was then never shed. The model in `admission/tests.rs` found that, and also a flood that began as an outage ended.
 - I expected a token bucket at the capacity to be needed. It is not: in a flood the share is the pace, and outside one the windows are enough.
 
 ## Options that were not built

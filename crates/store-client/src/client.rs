@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use backtrail_model::ruling::Decree;
 use backtrail_model::version::{Build, TooNew};
 use backtrail_model::{Attempt, Class, Refusal, RefusalReason, Text, TraceId};
-use backtrail_node::prometheus::{IntCounter, IntGauge};
+use backtrail_node::prometheus::{Counter, IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
 use backtrail_pack::{Directory, Effort, Packer};
 use backtrail_wire::store::{AwaitedHosts, SealResult, StoreReply, StoreRequest, Sync, Synced, Unheard, Watched};
@@ -80,6 +80,9 @@ struct Shared {
     weight: AtomicU8,
     pack_bytes: IntCounter,
     packs_in_flight: IntGauge,
+    packs: IntCounter,
+    packing_seconds: Counter,
+    call_seconds: Counter,
 }
 
 impl StoreClient {
@@ -102,6 +105,13 @@ impl StoreClient {
             misled: CancellationToken::new(),
             weight: AtomicU8::new(0),
             pack_bytes: node.metrics.counter("pack_bytes_total", "Bytes of packs built for the store."),
+            packs: node.metrics.counter("packs_total", "Packs that the store has answered."),
+            packing_seconds: node
+                .metrics
+                .register(Counter::new("packing_seconds_total", "The time that making packs took.")),
+            call_seconds: node
+                .metrics
+                .register(Counter::new("pack_call_seconds_total", "The time that packs' calls took.")),
             packs_in_flight: node.metrics.gauge("packs_in_flight", "Packs that the store has not acknowledged yet."),
         });
         shared.view.export_metrics(&node.metrics);
@@ -290,7 +300,9 @@ impl Shared {
         let receipts: Vec<_> = writes.iter().map(Write::receipt).collect();
         // A seal is acknowledged only if its shard has its chunks, which it cannot tell of a body in another shard.
         let may_go_apart = matches!(writes[0], Write::Seal(_));
+        let began = Instant::now();
         let pack = self.pack(writes, effort).await;
+        let packed = Instant::now();
         self.pack_bytes.inc_by(pack.len() as u64);
         let apart = OptionFuture::from(may_go_apart.then(|| self.write_apart(shard, &pack)));
         let results = match apart.await.flatten() {
@@ -298,6 +310,9 @@ impl Shared {
             None => self.write_home(shard, pack, receipts.len()).await,
         };
         self.packs_in_flight.dec();
+        self.packs.inc();
+        self.packing_seconds.inc_by((packed - began).as_secs_f64());
+        self.call_seconds.inc_by(packed.elapsed().as_secs_f64());
         self.replies
             .send(receipts.into_iter().zip(results).map(|(receipt, result)| reply(receipt, result)).collect())
             .ok();

@@ -233,7 +233,7 @@ impl Capacity {
         while self.recent_errors.pop_front_if(|&mut (at, _)| now - at > ERRORS_LASTING).is_some() {}
         let waiting = load.queued + windows.1.waiting() as u64;
         self.queued.note(load.queued > 0, now);
-        self.waiting.note(waiting > 0, now);
+        self.waiting.note(waiting > 0 && !windows.1.is_out(now), now);
         self.crowded.note(load.are_hosts_crowded, now);
         self.paused_at = if elapsed > STUMBLE { now } else { self.paused_at };
         self.measure(windows, elapsed, now);
@@ -242,7 +242,8 @@ impl Capacity {
         self.is_exceeded = slow + errors + other > self.per_s;
 
         let mut shares = Shares::default();
-        if now - self.shed_at < CALM_FOR || self.is_outrun(load, waiting, slow + errors + other, now) {
+        let is_outpaced = slow + errors + other > self.proven_per_s().max(done([windows.0.per_s(), windows.1.per_s()]));
+        if now - self.shed_at < CALM_FOR || (is_outpaced && self.has_flood_backlog(load, waiting, now)) {
             let traces = load.traces as f64 + (QUEUED_COUNTS - 1.0) * load.queued as f64;
             let room = self.room_beside(traces, load.export_wait, IN_A_FLOOD) - other;
             let are_errors_lasting = self.recent_errors.iter().all(|&(_, per_s)| per_s > self.proven_per_s());
@@ -317,11 +318,10 @@ impl Capacity {
     }
 
     /// A burst, a failover, a stall and an outage each leave a backlog too, but one that drains.
-    fn is_outrun(&self, load: Load, waiting: u64, arriving_per_s: f64, now: Instant) -> bool {
-        let per_s = self.proven_per_s();
-        (self.bottleneck != Bottleneck::None && arriving_per_s > per_s)
-            && (waiting >= FLOOD_BACKLOG.0 && self.waiting.has_lasted(FLOOD_BACKLOG.1, now))
-            && load.traces as f64 > per_s * seconds(load.export_wait + FLOOD_DELAY)
+    fn has_flood_backlog(&self, load: Load, waiting: u64, now: Instant) -> bool {
+        (self.bottleneck != Bottleneck::None && waiting >= FLOOD_BACKLOG.0)
+            && self.waiting.has_lasted(FLOOD_BACKLOG.1, now)
+            && load.traces as f64 > self.proven_per_s() * seconds(load.export_wait + FLOOD_DELAY)
     }
 
     /// The arrivals a second that bring so many traces to the wanted delay, within these shares of the capacity.

@@ -32,7 +32,7 @@ const STUCK_AFTER: (Micros, i64) = (millis(2_000), 4);
 const SYNCS: usize = 4;
 /// A seal that has waited this long is late, whatever its place.
 const LONGEST_IN_TIME: Micros = millis(3_000);
-/// The store is *behind* while it has this much time's seals to commit, and one of them is as old.
+/// The store is *behind* while it has this much time's seals to commit, and one of them is as old or waits.
 const BEHIND_BY: Micros = millis(700);
 
 #[derive(Debug, Default)]
@@ -77,14 +77,17 @@ impl Commits {
         now - self.answered_at > BEHIND_BY && self.recent.front().is_some_and(|oldest| now - oldest.0 > BEHIND_BY)
     }
 
-    pub(crate) fn are_queued(&self) -> bool {
+    fn are_queued(&self) -> bool {
         self.queued_periods >= QUEUED.1
     }
 
     pub(crate) fn is_behind(&self, now: Instant) -> bool {
         let has_old = self.recent.front().is_some_and(|oldest| now - oldest.0 > BEHIND_BY);
         let due = (self.in_window + self.waiting()) as f64;
-        self.are_queued() && has_old && due > self.rate.per_s * seconds(BEHIND_BY) && !self.is_out(now)
+        self.are_queued()
+            && (has_old || self.waiting() > 0)
+            && due > self.rate.per_s * seconds(BEHIND_BY)
+            && !self.is_out(now)
     }
 
     /// Slow traces may fill only half of it.

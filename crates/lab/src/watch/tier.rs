@@ -35,11 +35,11 @@ pub struct OwnWork {
 
 /// Each gauge's name in the report, its series, and its unit.
 const LEVELS: [(&str, &str, f64); 7] = [
-    ("limit_mb", "limit_bytes ", 1e6),
+    ("capacity", "capacity ", 1.0),
     ("in_hand_mb", "in_hand_bytes ", 1e6),
     ("held_mb", "held_bytes ", 1e6),
     ("commit_ms", "commit_microseconds ", 1e3),
-    ("delay_ms", "delay_microseconds ", 1e3),
+    ("wanted_percent", "wanted_percent ", 1.0),
     ("weight", "weight ", 1.0),
     ("settling", "settling ", 1.0),
 ];
