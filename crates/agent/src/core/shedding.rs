@@ -43,9 +43,7 @@ impl Agent {
         let is_taken_up = || self.pins.get(hash).is_some() || self.ending(hash).is_some() || self.was_called(hash);
         // No slow trace has a turn while errors are refused.
         let has_turns = shares.highest_shed() <= Some(rank.max(Rank::Slow));
-        cause.is_baseline()
-            || !shares.of(rank).has(trace)
-                && !is_taken_up()
-                && !(has_turns && self.kind_turns.take(cause.kind(), self.now.ms))
+        let is_taken = shares.of(rank).has(trace) || is_taken_up();
+        cause.is_baseline() || !(is_taken || has_turns && self.kind_turns.take(cause.kind(), self.now.ms))
     }
 }

@@ -147,7 +147,7 @@ impl Agent {
         let (now_ms, mut by_link) = (self.now.ms, BTreeMap::<usize, Vec<Suspect>>::new());
         for number in self.suspects.unsent.drain(..) {
             let Some(open) = self.suspects.open.get_mut(&number) else { continue };
-            let owner = self.links.owner(open.trace, None, false, now_ms);
+            let owner = self.links.owner(open.trace, None, now_ms);
             if let Some(link) = owner.filter(|&link| self.links[link].is_live() && self.links[link].takes_suspects) {
                 open.sent = Some((link, self.links[link].up_since_ms));
                 let waited_ms = now_ms.saturating_sub(open.came_ms).try_into().unwrap_or(u32::MAX);
