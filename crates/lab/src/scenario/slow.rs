@@ -8,75 +8,82 @@ use super::Who::{self, Agents, Applications, Every, One};
 use super::{Gate, PEAK_SHARE, REAL_RPS_PER_HOST, STORM, STORM_SHARE, Scenario, Size, Step};
 use crate::load::{Mix, Shape, Stream};
 
-/// The load opens with a short storm, in which the usual rates are measured between these shares of its length.
-const MEASURED: [f64; 2] = [0.025, 0.1];
-const STORM_FROM: f64 = 0.25;
+const SECONDS: f64 = 52.0;
+/// The load opens with a storm. The usual rates are measured in these seconds of it, once its first traces have had their wait.
+const MEASURED_S: [f64; 2] = [7.0, 10.0];
+/// By then that storm's last traces have had theirs.
+const QUIET_S: f64 = 17.0;
+const STORM_FROM_S: f64 = 22.0;
+const PEAK_S: f64 = 32.0;
 const NORMAL_PEAK: f64 = PEAK_SHARE / STORM_SHARE;
 
 fn storm_after_calm(size: &Size) -> Vec<Stream> {
     let phases = [
-        ("measured", (0.0, MEASURED[1]), 1.0),
-        ("calm", (MEASURED[1], STORM_FROM), NORMAL_PEAK),
-        ("storm", (STORM_FROM, 1.0), 1.0),
+        ("measured", (0.0, MEASURED_S[1] / SECONDS), 1.0),
+        ("calm", (MEASURED_S[1] / SECONDS, STORM_FROM_S / SECONDS), NORMAL_PEAK),
+        ("storm", (STORM_FROM_S / SECONDS, 1.0), 1.0),
     ];
     phases.into_iter().flat_map(|(name, when, times)| size.traffic(name, Mix::USUAL, when, times)).collect()
 }
 
-/// The node is measured, and then these steps strike it.
+/// The node is measured, and then these steps strike it, each at its second.
 const fn measured<const N: usize, const ALL: usize>(who: Who, steps: [(f64, super::Act); N]) -> [Step; ALL] {
-    let mut all = [Step(MEASURED[0], Measure, who); ALL];
-    all[1].0 = MEASURED[1];
+    let mut all = [Step(MEASURED_S[0] / SECONDS, Measure, who); ALL];
+    all[1].0 = MEASURED_S[1] / SECONDS;
     let mut place = 0;
     while place < N {
-        all[place + 2] = Step(steps[place].0, steps[place].1, who);
+        all[place + 2] = Step(steps[place].0 / SECONDS, steps[place].1, who);
         place += 1;
     }
     all
 }
 
 const fn from_start(who: Who) -> [Step; 3] {
-    measured(who, [(0.125, Slow)])
+    measured(who, [(QUIET_S, Slow)])
 }
 
 const fn from_peak(who: Who) -> [Step; 3] {
-    measured(who, [(0.5, Slow)])
+    measured(who, [(PEAK_S, Slow)])
 }
 
 /// Spells of different lengths, so that no one pace of reacting suits them all.
 const fn flapping(who: Who) -> [Step; 9] {
     measured(
         who,
-        [(0.3, Slow), (0.35, Recover), (0.4, Slow), (0.55, Recover), (0.7, Slow), (0.8, Recover), (0.825, Slow)],
+        [(24.0, Slow), (26.0, Recover), (28.0, Slow), (34.0, Recover), (40.0, Slow), (44.0, Recover), (45.0, Slow)],
     )
 }
 
 const fn recovering(who: Who) -> [Step; 4] {
-    measured(who, [(0.125, Slow), (0.45, Recover)])
+    measured(who, [(QUIET_S, Slow), (30.0, Recover)])
 }
 
 const fn beside_dead(role: Role) -> [Step; 4] {
     let [first, second, slow] = from_start(One(role, 0));
-    [first, second, slow, Step(0.5, Kill, One(role, 1))]
+    [first, second, slow, Step(PEAK_S / SECONDS, Kill, One(role, 1))]
 }
 
-/// With the wait for a first export, nothing would be stored while the usual rates are measured.
-const SLOW: Scenario = Scenario { seconds: 40.0, streams: storm_after_calm, export_wait: false, ..STORM };
+const SLOW: Scenario = Scenario { seconds: SECONDS, streams: storm_after_calm, ..STORM };
 const COORDINATOR: Scenario = Scenario { coordinators: 3, gate: Gate::OneNode, ..SLOW };
 const STORE: Scenario = Scenario { stores: 6, gate: Gate::SlowStore, ..SLOW };
 const BOTH: Scenario = SLOW.with_gate(Gate::SlowAndDead);
 
-/// A storm, `times` that for 15 s of 75, and then a normal peak, amid unflagged requests at a steady rate.
-fn burst(size: &Size, mix: Mix, times: f64) -> Vec<Stream> {
+/// A storm, `times` that between two shares of the load, and then a normal peak, amid unflagged requests at a steady rate.
+fn burst(size: &Size, mix: Mix, times: f64, (from, until): (f64, f64)) -> Vec<Stream> {
     let stream = |name, mix, (from, until), share: f64| {
         Stream::flagged(name, Shape::Mixed(mix), size.window(from, until), size.rps * share)
     };
     vec![
-        stream("storm", Mix::USUAL, (0.0, MEASURED[1]), size.flagged),
-        stream("burst", mix, (MEASURED[1], 0.3), times * size.flagged),
-        stream("normal peak", Mix::USUAL, (0.3, 1.0), NORMAL_PEAK * size.flagged),
+        stream("storm", Mix::USUAL, (0.0, from), size.flagged),
+        stream("burst", mix, (from, until), times * size.flagged),
+        stream("normal peak", Mix::USUAL, (until, 1.0), NORMAL_PEAK * size.flagged),
         stream("unflagged", Mix::USUAL, (0.0, 1.0), (1.0 - size.flagged).max(0.01)).unflagged(),
     ]
 }
+
+/// The length of `burst`, and its 15 s of burst. The store's usual rates are measured in the 6 s before those.
+const BURST_S: f64 = 81.0;
+const LIMITED: (f64, f64) = (13.5 / BURST_S, 28.5 / BURST_S);
 
 const BURST: Scenario = Scenario {
     rps_per_host: REAL_RPS_PER_HOST,
@@ -176,15 +183,19 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "burst",
         about: "Three times what the store nodes' links can carry for 15 s, then a normal peak; unthinned",
-        streams: |size| burst(size, Mix { errors: 0.1, ..Mix::USUAL }, 3.0),
-        steps: &measured::<1, 3>(Every(Store), [(MEASURED[1], Limit)]),
-        export_wait: false,
+        streams: |size| burst(size, Mix { errors: 0.1, ..Mix::USUAL }, 3.0, LIMITED),
+        seconds: BURST_S,
+        steps: &[
+            Step(7.5 / BURST_S, Measure, Every(Store)),
+            Step(LIMITED.0, Measure, Every(Store)),
+            Step(LIMITED.0, Limit, Every(Store)),
+        ],
         ..BURST
     },
     Scenario {
         name: "storm-twice",
         about: "Twice the storm for 15 s, then a normal peak; unthinned",
-        streams: |size| burst(size, Mix::USUAL, 2.0),
+        streams: |size| burst(size, Mix::USUAL, 2.0, (0.1, 0.3)),
         ..BURST
     },
 ];
