@@ -124,3 +124,16 @@ tests:
         exp_samples:
           - {labels: '{instance="old", severity="page"}', value: 1}
           - {labels: '{instance="old", severity="ticket"}', value: 3}
+
+  - name: only a kind of failure that the last day lacked is new
+    interval: 5m
+    input_series:
+      - {series: 'backtrail_store_failure_kind_traces{kind="others"}', values: 0+0x300}
+      - {series: 'backtrail_store_failure_kind_traces{kind="usual", instance="a"}', values: 9+0x200}
+      - {series: 'backtrail_store_failure_kind_traces{kind="usual", instance="b"}', values: _x299 9 9}
+      - {series: 'backtrail_store_failure_kind_traces{kind="new", instance="b"}', values: _x299 9 9}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname, kind) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples: [{labels: '{alertname="BacktrailNewKindOfFailure", kind="new"}', value: 1}]

@@ -147,3 +147,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
+      # It is about your services, and not about Backtrail. It waits for a day of history, in which every kind would be new.
+      - alert: BacktrailNewKindOfFailure
+        expr: >-
+          max by (kind, service, operation, error) (backtrail_store_failure_kind_traces) >= 5
+          unless on (kind) max_over_time(backtrail_store_failure_kind_traces[1d] offset 15m)
+          and on () count(backtrail_store_failure_kind_traces offset 1d) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.service }} {{ $labels.operation }} fails in a new way: {{ $labels.error }}."}

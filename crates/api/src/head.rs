@@ -73,14 +73,17 @@ struct ShownCause {
     approximate: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     timed_out: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    dependency: Option<Text>,
 }
 
 impl ShownCause {
-    fn of(evidence: &Evidence) -> Self {
+    fn of(Opened { evidence, dependency, .. }: &Opened) -> Self {
         let cause = Outline::cause(&evidence.headline, &evidence.triggers, &evidence.gaps);
         let rule = TriggerNote::main(&evidence.triggers, &evidence.gaps).map(|trigger| trigger.cause.rule.clone());
         Self {
             timed_out: cause.is_timeout(),
+            dependency: dependency.clone(),
             basis: cause.basis,
             site: cause.site.into(),
             error: cause.error,
@@ -151,7 +154,7 @@ impl Summary {
             gap_count: evidence.gaps.len(),
             class: outline.class,
             kind: format!("{:016x}", outline.kind),
-            cause: ShownCause::of(evidence),
+            cause: ShownCause::of(opened),
             time: time_ns(opened.searched_outline().listed_unix_ns()),
             last: time_ns(opened.searched_outline().last_unix_ns()),
             response_ns: evidence.headline.response_ns,

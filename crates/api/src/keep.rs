@@ -54,6 +54,10 @@ pub(crate) struct Request {
 }
 
 impl Request {
+    pub fn baseline(service: Option<Text>, limit: usize) -> Self {
+        Self { service, limit: Some(limit), baseline: true, ..Self::default() }
+    }
+
     fn filters(&self) -> Result<Vec<String>, Failure> {
         let exact = |(key, value): (&String, &Value)| match value {
             Value::String(text) => Some(format!("{}=={text}", Comparison::spell_key(key))),

@@ -1,7 +1,10 @@
 //! The HTTP API that every store node serves, over the [`Store`] trait. `docs/api.md` describes its requests.
 
 mod bulk;
+mod comparison;
 mod compat;
+mod config;
+mod dependency;
 pub mod direct;
 pub mod docket;
 mod doubt;
@@ -22,6 +25,7 @@ mod reader;
 mod search;
 mod send;
 mod spans;
+mod standing;
 mod store;
 mod thresholds;
 mod traces;
@@ -31,6 +35,7 @@ mod web;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
@@ -39,9 +44,10 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 use backtrail_node::Metrics;
 use bytes::Bytes;
+pub use config::Config;
 pub use docket::{Docket, Entered};
 pub use fleet::SILENT_AFTER_MS;
-pub use forward::Config;
+pub use forward::Config as Forwarding;
 use futures::future::OptionFuture;
 pub use inventory::Declaration;
 pub use moved::{MovedTraces, Whole};
@@ -73,6 +79,8 @@ pub struct Api {
     history: Arc<fleet::History>,
     rates: Arc<Rates>,
     forwarder: Option<Arc<forward::Forwarder>>,
+    kind_metrics: Arc<search::KindMetrics>,
+    baseline_every: Option<Duration>,
 }
 
 impl Api {
@@ -96,7 +104,9 @@ impl Api {
             old_names: Arc::default(),
             history: Arc::default(),
             rates: rates.into(),
-            forwarder: forward::Forwarder::new(config)?,
+            forwarder: forward::Forwarder::new(config.forwarding)?,
+            kind_metrics: Arc::default(),
+            baseline_every: config.baseline_every,
         })
     }
 
@@ -106,6 +116,7 @@ impl Api {
             .route("/api/v1/traces", get(search::search))
             .route("/api/v1/kinds", get(search::kinds))
             .route("/api/v1/breakdown", get(search::breakdown))
+            .route("/api/v1/traces/{id}/comparison", get(comparison::compare))
             .route("/api/v1/rates", get(rates::rates))
             .merge(compat::searches())
             .route_layer(from_fn_with_state(self.clone(), search::on_search_threads))
@@ -149,6 +160,7 @@ impl Api {
     /// Adds the metrics of the ledger, the search index and forwarding to the node's.
     pub fn export_metrics(&self, metrics: &Metrics) {
         self.history.clone().export(metrics);
+        self.kind_metrics.clone().export(metrics);
         self.rates.clone().export(metrics, Arc::downgrade(&self.store));
         let unindexed = metrics.gauge("unindexed_segments", "Search segments that the term index lacks.");
         let index = Arc::downgrade(&self.index);
@@ -161,8 +173,18 @@ impl Api {
     pub async fn run(self, shutdown: CancellationToken) {
         let forwarding = OptionFuture::from(self.forwarder.clone().map(|forwarder| forwarder.run(&self, &shutdown)));
         let indexing = self.scheduler.run(search::Indexer::run(self.for_searches()));
-        let work =
-            async { tokio::join!(self.index.follow(), indexing, fleet::sample_ledger(&self), self.gather_rates()) };
+        let counting = self.scheduler.run(search::KindMetrics::run(self.for_searches()));
+        let sampling = OptionFuture::from(self.baseline_every.map(|interval| self.keep_standing_baseline(interval)));
+        let work = async {
+            tokio::join!(
+                self.index.follow(),
+                indexing,
+                fleet::sample_ledger(&self),
+                self.gather_rates(),
+                counting,
+                sampling
+            )
+        };
         tokio::join!(shutdown.run_until_cancelled(work), forwarding);
     }
 

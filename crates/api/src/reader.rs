@@ -81,6 +81,8 @@ pub(crate) struct Opened {
     pub may_have_reused_number: bool,
     pub evidence: Evidence,
     pub outline: Outline,
+    /// What its cause waited for, once [looked up](Self::with_dependency).
+    pub dependency: Option<Text>,
     /// They end with this revision's seal, and its rulings up to this revision. A [draft](crate::drafts) has none.
     pub revisions: Vec<Revision>,
     /// A large seal is loaded again when its turn comes, so that an answer that waits for memory holds little.
@@ -261,6 +263,7 @@ impl Reader {
             readable_revisions,
             may_have_lost_revisions,
             may_have_reused_number: false,
+            dependency: None,
             evidence,
             outline,
             revisions: all,
@@ -280,6 +283,7 @@ impl Reader {
             readable_revisions: 0,
             may_have_lost_revisions: false,
             may_have_reused_number: false,
+            dependency: None,
             outline: Outline::of(&evidence.headline, &evidence.triggers, &evidence.gaps),
             evidence,
             revisions: Vec::new(),

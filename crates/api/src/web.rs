@@ -22,6 +22,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "api.js",
     "breakdown.js",
     "causes.js",
+    "comparison.js",
     "details.js",
     "dom.js",
     "doubt.js",

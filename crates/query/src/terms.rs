@@ -289,6 +289,7 @@ fn hashes_of_cause(equality: &Comparison) -> Option<Vec<u64>> {
     let (key, value) = (equality.key(), equality.equal_text()?);
     Some(match key {
         _ if [key, value].iter().any(|text| text.contains(['…', char::REPLACEMENT_CHARACTER])) => return None,
+        "dependency" => return None,
         "host" if value.starts_with(NO_ANSWER) => return None,
         "host" => vec![Term::Host(value.as_bytes()).hash()],
         "service" => vec![Term::Service(value.as_bytes()).hash()],

@@ -66,7 +66,7 @@ pub(super) async fn search(api: State<Api>, mut params: Params) -> Result<Respon
     let mut bounds = checked(Bounds { duration_ns: durations(shortest, longest), ..take_range(&mut params)? })?;
     let query = take_query(&mut params)?.unwrap_or_else(every_span);
     let limit = params.number("limit")?.filter(|&limit| limit > 0).unwrap_or(DEFAULT_LIMIT).min(MAX_LIMIT);
-    let spans = take_count(&mut params, "spss")?.max(1);
+    let spans = take_count(&mut params, "spss", limit)?.max(1);
     params.finish()?;
     query.narrow(&mut bounds);
     let terms = Terms { query: Some(query.clone()), ..Terms::default() };

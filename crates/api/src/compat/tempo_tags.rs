@@ -1,6 +1,7 @@
 //! Tempo's lists of tags and of their values, for Grafana's menus. The index has only hashes, so they come from recent traces.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -40,7 +41,7 @@ impl Request {
 }
 
 impl Api {
-    /// What `item` makes of the facts of the matching spans, in the newest traces that have any.
+    /// The least that `item` makes of the facts of the matching spans, in the newest traces that have any.
     async fn offered<T: Ord + Send + 'static>(
         &self,
         Request { mut bounds, query, limit }: Request,
@@ -49,12 +50,18 @@ impl Api {
         let query = query.unwrap_or_else(every_span);
         query.narrow(&mut bounds);
         let terms = Terms { query: Some(query.clone()), ..Terms::default() };
+        let items = Arc::new(Mutex::new(BTreeSet::new()));
+        let least = items.clone();
         let describe = move |opened: Opened| {
-            let (query, item) = (query.clone(), item.clone());
+            let (query, item, least) = (query.clone(), item.clone(), least.clone());
             async move {
-                let (mut choice, mut items) = (opened.choose(&query, SPANS_IN_SEARCH).await?, BTreeSet::new());
+                let mut choice = opened.choose(&query, SPANS_IN_SEARCH).await?;
                 let note = &mut |subject: Subject<'_>, value: Value<'_>| {
-                    items.extend((items.len() < limit).then(|| item(subject, value)).flatten());
+                    let Some(item) = item(subject, value) else { return };
+                    let mut least = least.lock().expect("no holder panics");
+                    if least.insert(item) && least.len() > limit {
+                        least.pop_last();
+                    }
                 };
                 let headline = &opened.evidence.headline;
                 note(Intrinsic::RootName.into(), Value::Text(headline.operation.as_bytes()));
@@ -68,13 +75,13 @@ impl Api {
                         fact::of_span(span, Costly::ALL, note);
                     });
                 }
-                Ok(items)
+                Ok(())
             }
         };
         let results = self.search_and(&bounds, &terms, Page::default(), SURVEYED_TRACES, describe).await?;
         match self.caveat(&bounds, &results) {
             Some(caveat) if results.found.is_empty() && !caveat.is_lasting => Err(Unavailable(caveat.text)),
-            _ => Ok(results.found.into_iter().flatten().collect()),
+            _ => Ok(std::mem::take(&mut *items.lock().expect("no holder panics"))),
         }
     }
 }

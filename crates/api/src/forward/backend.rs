@@ -26,7 +26,7 @@ const BLAMING_THE_DATA: [StatusCode; 3] =
 
 /// Where stored traces are forwarded to.
 #[derive(Clone, Debug, Default, clap::Args)]
-#[group(id = "api")]
+#[group(id = "forwarding")]
 pub struct Config {
     /// Also send each stored trace to this OTLP/HTTP backend, such as http://tempo:4318
     #[arg(long, env = "BACKTRAIL_FORWARD_TO", value_name = "URL", value_parser = parse_url)]

@@ -111,7 +111,7 @@ impl Index {
         self.shards.lock().expect("no holder panics")
     }
 
-    pub(super) fn leads(&self, shard: u32) -> bool {
+    pub(crate) fn leads(&self, shard: u32) -> bool {
         self.store.replicas().iter().any(|replica| replica.shard == shard && replica.leads)
     }
 

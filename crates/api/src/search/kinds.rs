@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
-use backtrail_model::Category;
-use backtrail_pack::Outline;
+use backtrail_model::{Basis, Category};
+use backtrail_pack::{Evidence, Outline};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use serde_json::{Value, json};
@@ -27,7 +27,7 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
     api.with_asides((&bounds, &terms), true, count(&api, &bounds, &terms, limit)).await.map(Json)
 }
 
-async fn count(api: &Api, bounds: &Bounds, terms: &Terms, limit: usize) -> Result<Value, Failure> {
+pub(super) async fn count(api: &Api, bounds: &Bounds, terms: &Terms, limit: usize) -> Result<Value, Failure> {
     let admission = api.scheduler.admit().await?;
     let shards = api.store.shards();
     let question = || Question::tally(bounds, terms);
@@ -98,6 +98,16 @@ async fn describe(
         // A whole read says why it failed, or gives the services their full names.
         _ => reader.find_seal(trace, tally.newest.revision as usize).await.map(|opened| opened.evidence),
     };
+    let is_wait = |it: &Evidence| Outline::cause(&it.headline, &it.triggers, &it.gaps).basis == Basis::Wait;
+    let dependency = match example.as_ref().is_ok_and(is_wait) {
+        true => {
+            async {
+                reader.find_seal(trace, tally.newest.revision as usize).await.ok()?.with_dependency().await.dependency
+            }
+            .await
+        }
+        false => None,
+    };
     let described = example.map(|example| {
         let cause = Outline::cause(&example.headline, &example.triggers, &example.gaps);
         json!({
@@ -106,7 +116,7 @@ async fn describe(
             "timed_out": cause.is_timeout(), "approximate": example.headline.is_cause_approximate,
             "count": tally.count, "partial": tally.partial, "max_duration_ns": tally.max_duration_ns,
             "first": time_ns(tally.first_unix_ns), "last": time_ns(tally.newest.key.unix_ns),
-            "example": trace.to_string(), "counts": timeline.counts(&tally.buckets),
+            "example": trace.to_string(), "example_dependency": dependency, "counts": timeline.counts(&tally.buckets),
         })
     });
     (tally, described)

@@ -13,10 +13,11 @@ use crate::reader::{Opened, offload, unpacked_bytes};
 
 const DEFAULT_SPANS: usize = 3;
 const MOST_SPANS: usize = 100;
+const MOST_SPANS_A_PAGE: usize = 10_000;
 
-/// How many of each trace's matching spans a request wants.
-pub(crate) fn take_count(params: &mut Params, name: &str) -> Result<usize, Failure> {
-    Ok(params.number(name)?.unwrap_or(DEFAULT_SPANS).min(MOST_SPANS))
+/// How many of each trace's matching spans a request for so many traces gets.
+pub(crate) fn take_count(params: &mut Params, name: &str, traces: usize) -> Result<usize, Failure> {
+    Ok(params.number(name)?.unwrap_or(DEFAULT_SPANS).min(MOST_SPANS).min(MOST_SPANS_A_PAGE / traces))
 }
 
 impl Opened {

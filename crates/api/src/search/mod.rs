@@ -13,6 +13,7 @@ mod distinct;
 mod drafts;
 mod index;
 mod indexer;
+mod kind_metrics;
 mod kinds;
 pub(crate) mod matching;
 mod outdated;
@@ -26,6 +27,7 @@ mod share;
 mod skip;
 mod tally;
 mod timeline;
+mod usual;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +44,7 @@ use futures::stream::{self, StreamExt};
 pub(crate) use index::Index;
 pub use index::SearchBytes;
 pub(crate) use indexer::Indexer;
+pub(crate) use kind_metrics::KindMetrics;
 pub(crate) use kinds::kinds;
 pub(crate) use scheduler::{Scheduler, on_search_threads};
 use serde::{Deserialize, Serialize};
@@ -147,7 +150,7 @@ pub(crate) async fn search(api: State<Api>, mut params: Params) -> Result<Json<V
     page.order = params.variant("sort", "time or duration")?.unwrap_or_default();
     page.drafts.take_if(|_| page.order == Order::Longest);
     let wants_drafts = crate::drafts::is_wanted(&mut params)? && terms.cause.is_empty() && page.order == Order::Newest;
-    let listing = Listing { limit, spans: matching::take_count(&mut params, "spans")?, wants_drafts };
+    let listing = Listing { limit, spans: matching::take_count(&mut params, "spans", limit)?, wants_drafts };
     params.finish()?;
     let is_first_page = page.below.is_none();
     let answer = list(&api, (&bounds, &terms), page, listing);
@@ -169,7 +172,7 @@ impl Listing {
         let query = terms.query.clone();
         move |opened: Opened| {
             let (query, key) = (query.clone(), Key::of(opened.trace, &opened.searched_outline()));
-            async move { Ok((key, opened.listed(query.as_ref(), self.spans).await?)) }
+            async move { Ok((key, opened.with_dependency().await.listed(query.as_ref(), self.spans).await?)) }
         }
     }
 }

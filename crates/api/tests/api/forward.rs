@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{Html, IntoResponse};
 use axum::routing::post;
-use backtrail_api::Config;
+use backtrail_api::{Config, Forwarding};
 use backtrail_model::{GapReason, Seal, TraceId};
 use bytes::Bytes;
 use opentelemetry_proto::tonic::common::v1::KeyValue;
@@ -100,7 +100,10 @@ async fn start() -> (Node, Config, Arc<Mutex<Backend>>) {
     };
     let url = serve(axum::Router::new().route("/v1/traces", post(receive))).await;
     let forward_header = vec![("x-token".parse().unwrap(), "secret".parse().unwrap())];
-    let config = Config { forward_to: Some(url.parse().unwrap()), forward_header };
+    let config = Config {
+        forwarding: Forwarding { forward_to: Some(url.parse().unwrap()), forward_header },
+        ..Config::default()
+    };
     (Node::start().await.restart(config.clone()).await, config, backend)
 }
 

@@ -3,6 +3,7 @@
 mod bounds;
 mod breakdown;
 mod clocks;
+mod comparison;
 mod compat;
 mod doubt;
 mod drafts;

@@ -4,7 +4,8 @@ import { setNow } from "./now.js";
 
 /** @typedef {{service: string, operation: string, host: string | null, span_id: string | null}} Site */
 /** @typedef {Site & {basis: "failure" | "missing" | "wait" | "trigger", error: string, rule: string,
- *   approximate?: boolean, timed_out?: boolean}} Cause */
+ *   approximate?: boolean, dependency?: string,
+ *   timed_out?: boolean}} Cause */
 /**
  * @typedef {{host: string | null, reason: string, cause?: string, detail: string, parent_span_id: string | null,
  *   bystander?: boolean}} Gap
@@ -73,7 +74,7 @@ import { setNow } from "./now.js";
 /**
  * @typedef {{kind: string, class: string, service: string, operation: string, error: string, count: number,
  *   basis: Cause["basis"], partial: number, first: string, last: string, max_duration_ns: number, example: string,
- *   counts: number[]}} Kind
+ *   example_dependency?: string | null, counts: number[]}} Kind
  */
 
 /**

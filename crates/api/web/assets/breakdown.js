@@ -20,7 +20,7 @@ import { refusal, shortfalls, untilStored } from "./keep.js";
  */
 
 const ROWS = 6;
-const KEYS = ["host", "service.version", "service", "operation"];
+const KEYS = ["host", "service.version", "service", "operation", "dependency"];
 /** A breakdown reads hundreds of traces, so it is refreshed less often than the rest. */
 const REFRESH_MS = 20_000;
 /** Up to so many traces it is cheap, and each new one refreshes it. */

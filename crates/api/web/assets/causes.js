@@ -51,9 +51,19 @@ export function causeLink(cause, href, more = "") {
 
 /**
  * What went wrong, in the words that follow the cause's service and operation.
- * @param {Pick<Cause, "basis" | "service" | "error" | "approximate" | "timed_out">} cause
+ * @param {Pick<Cause, "basis" | "service" | "error" | "approximate" | "timed_out" | "dependency"> &
+ *   Pick<Kind, "example_dependency">} cause
  */
-export function symptom({ basis, service, error, approximate, timed_out: isLate }) {
+export function symptom({
+  basis,
+  service,
+  error,
+  approximate,
+  timed_out: isLate,
+  dependency,
+  example_dependency: newest,
+}) {
+  if (dependency || newest) return `${newest ? "the newest " : ""}waited for ${dependency ?? newest}`;
   if (isLate) return `did not answer in time (${error})`;
   if (approximate) return `${error}, or its callee`;
   if (basis === "missing") return error ? `missing (${error})` : "missing";

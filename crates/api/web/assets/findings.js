@@ -100,6 +100,7 @@ export function findings(trace, tree, select) {
           {},
           wait.least_ns !== undefined && `${duration(wait.least_ns)} to `,
           `${duration(wait.duration_ns)} of ${duration(trace.duration_ns)}`,
+          cause.dependency && `, for ${cause.dependency}`,
         ),
       ),
     gaps.length > 0 &&

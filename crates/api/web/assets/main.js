@@ -1,6 +1,7 @@
 // Each view has its own address, and moving between them is the browser's own navigation.
 
 import { askCluster } from "./api.js";
+import { showComparison } from "./comparison.js";
 import { fill, warning } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { watchHealth, watchSilence } from "./health.js";
@@ -33,7 +34,9 @@ async function show() {
   await persist(askCluster, (problem) => fill(main, [warning(problem)]));
   const [, view, id] = location.pathname.split("/");
   const query = new URLSearchParams(location.search);
-  if (view === "trace") await showTrace(main, decodeURIComponent(id), query);
+  const other = query.get("compare");
+  if (view === "trace" && other !== null) await showComparison(main, decodeURIComponent(id), other);
+  else if (view === "trace") await showTrace(main, decodeURIComponent(id), query);
   else if (view === "fleet") await showFleet(main, query);
   else await showSearch(main, query);
 }

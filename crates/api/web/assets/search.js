@@ -154,17 +154,18 @@ async function panels(query, width, linkWith, paging, breakdown) {
     ),
     ` hollow if partial${found.next ? ", with busy times sampled at intervals" : ""}; drag to narrow`,
   );
-  return [
-    ...asides(found, linkWith),
+  const list = await listPanel(listed, longest || found, linkWith, paging.left?.rows ?? ROWS, (rows) =>
+    paging.hold({ rows, range: [from, listedUntil] }),
+  );
+  const overview = [
     causes,
     breakdown(filters, await kind, found.next ? Infinity : found.traces.filter((trace) => trace.revision).length),
     latency,
     rates,
     plotted.length > 0 && panel("Duration over time", legend, durationPlot(width, plotted, range, narrow)),
-    await listPanel(listed, longest || found, linkWith, paging.left?.rows ?? ROWS, (rows) =>
-      paging.hold({ rows, range: [from, listedUntil] }),
-    ),
   ];
+  // The list is the answer to a query about spans, and the overview to any other search.
+  return [...asides(found, linkWith), ...(filters.has("q") || longest ? [list, ...overview] : [...overview, list])];
 }
 
 /**

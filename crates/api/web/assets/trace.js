@@ -214,6 +214,7 @@ function heading(trace) {
       ...facts.map((fact) => h("span", {}, fact)),
       revisionLinks(trace),
       h("a", { href: searchAround(trace, { kind: trace.kind }) }, "others like it"),
+      !trace.settling && h("a", { href: `${traceLink(trace.trace_id)}?compare` }, "beside a usual one"),
       h("a", { href: json, download: `${trace.trace_id}.json` }, "JSON"),
     ),
   );

@@ -3,6 +3,7 @@
 mod breakdown;
 pub mod certificates;
 mod client;
+mod compare;
 pub mod deleted_nodes;
 mod doubt;
 pub mod inventory;

@@ -95,7 +95,7 @@ pub struct Args {
     #[arg(long)]
     kinds: bool,
 
-    /// Count the matching traces by their cause's host, service or operation, or by an attribute such as service.version
+    /// Count the matching traces by their cause's host, service, operation or dependency, or by an attribute such as service.version
     #[arg(long, value_name = "KEY", conflicts_with_all = ["kinds", "page", "draft"])]
     by: Option<String>,
 
@@ -158,6 +158,9 @@ pub struct Cause {
     pub span_id: Option<String>,
     approximate: bool,
     timed_out: bool,
+    dependency: Option<String>,
+    /// Given for a kind, whose other traces may have waited for others.
+    example_dependency: Option<String>,
 }
 
 impl Cause {
@@ -167,7 +170,11 @@ impl Cause {
             (_, error) if self.timed_out => format!("{place}: did not answer in time ({error})"),
             ("missing", "") => format!("{place}: missing"),
             ("missing", error) => format!("{place}: missing ({error})"),
-            ("wait", _) => format!("{place}: longest wait"),
+            ("wait", _) => match (&self.dependency, &self.example_dependency) {
+                (Some(dependency), _) => format!("{place}: waited for {dependency}"),
+                (_, Some(dependency)) => format!("{place}: the newest waited for {dependency}"),
+                _ => format!("{place}: longest wait"),
+            },
             (_, error) if self.approximate => format!("{place}: {error}, or its callee"),
             (_, "") => place,
             (_, error) => format!("{place}: {error}"),

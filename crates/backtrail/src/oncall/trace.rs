@@ -44,6 +44,10 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 2000)]
     limit: u64,
 
+    /// Put its latest revision beside a usual trace of its operation, or beside this one, and mark the differences
+    #[arg(long, value_name = "ID", conflicts_with_all = ["revision", "draft", "wait", "limit"])]
+    compare: Option<Option<TraceId>>,
+
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -94,6 +98,9 @@ impl Trigger {
 /// Text shows a draft first, if there is one. Unless `--draft` is given, the command succeeds only once the trace is stored.
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(&args.client)?;
+    if let Some(with) = args.compare {
+        return super::compare::run(&client, args.id, with, args.client.json).await;
+    }
     let revision = Vec::from_iter(args.revision.clone().map(|revision| ("revision", revision)));
     let query = |takes_draft: bool| [revision.clone(), Vec::from_iter(takes_draft.then(draft))].concat();
     if args.client.json {

@@ -128,7 +128,7 @@ impl Context {
             wall_clock: config.wall_clock.clone(),
             time: TimeMemory::load(&config.data_dir, &config.wall_clock).into(),
             rebuild_after: config.rebuild_after,
-            forwards: config.api.forward_to.is_some(),
+            forwards: config.api.forwarding.forward_to.is_some(),
             bucket: config.bucket.as_ref().map(|bucket| super::bucket::NodeBucket::new(bucket, &node.metrics)),
             has_moved: <_>::default(),
             max_disk: config.max_disk.unwrap_or(u64::MAX),

@@ -61,7 +61,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         config.listen
     );
     let address = config.advertise.clone().unwrap_or_else(|| listener.address().to_string());
-    ensure!(config.bucket.is_none() || config.api.forward_to.is_none(), "a store with a bucket cannot forward");
+    ensure!(
+        config.bucket.is_none() || config.api.forwarding.forward_to.is_none(),
+        "a store with a bucket cannot forward"
+    );
     config.peers.iter().chain([&address]).try_for_each(|peer| node.security.check_dialable(peer))?;
     let lock = folder::lock(&config.data_dir)?;
     let saved = Owner::load(&config.data_dir)?;

@@ -60,7 +60,7 @@ impl View {
 }
 
 #[derive(Default)]
-pub(super) struct Sample {
+pub(in crate::search) struct Sample {
     /// In the order of their hashes.
     drawn: Vec<Candidate>,
     candidates: u64,
@@ -83,7 +83,7 @@ impl Sample {
 
 impl Api {
     /// Draws about `size` traces, or all if there are no more.
-    pub(super) async fn draw(
+    pub(in crate::search) async fn draw(
         &self,
         bounds: &Bounds,
         terms: &Terms,
@@ -125,7 +125,7 @@ impl Api {
     }
 
     /// Reads the sample's traces until the deadline, and gives what `describe` makes of those that match.
-    pub(super) async fn read_sample<T: Send + 'static, F: Future<Output = Result<T, Unavailable>> + Send>(
+    pub(in crate::search) async fn read_sample<T: Send + 'static, F: Future<Output = Result<T, Unavailable>> + Send>(
         &self,
         sample: &mut Sample,
         (bounds, terms): (&Bounds, &Terms),

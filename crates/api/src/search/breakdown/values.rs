@@ -82,6 +82,7 @@ pub(super) async fn counted_under(opened: &Opened, key: &str) -> Result<Option<H
         "host" => site.host,
         "service" => site.service,
         "operation" => site.operation,
+        "dependency" => opened.find_dependency().await?.unwrap_or_default(),
         _ => return Ok(of_cause(opened, Some(&shortened(key.as_bytes()))).await?.by_key.into_values().next()),
     };
     Ok((!name.is_empty()).then(|| Held { texts: vec![name], resource_of: None }))
