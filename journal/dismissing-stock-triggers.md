@@ -31,12 +31,26 @@ The agent learns, and not the coordinator. It needs the answer for three things 
 
 `storm-stock --hosts 24 --rps 300 --seconds 20 --coordinators 2 --stores 1`, on two cores of a busy machine. The CPU figures swing by half between runs, so only ratios within a run mean much.
 
-RESULTS
+| | 0.7.0 | With dismissal and probes, before traces rested |
+| --- | --- | --- |
+| Healthy requests stored | 32.3% | 1.7% |
+| Failed requests whole in 10 s; the longest wait | All; 6.1 s | All; 7.8 s |
+| Requests over their entry's p99 that are stored | All | 98.2% |
+| Counts in the fleet's rates for a request | 11.8 | 0.97. The rest enter at an inner service, and are `unattributed`. |
+| A survived error against a stored trace: the tier's CPU; its bytes | 1.17; 0.99 | 0.06; 0.06 |
+| Roll calls and verdicts for a stored trace | 5.5 and 4.0 | 3.9 and 3.3 |
+
+Each column is one run. Dismissal alone spares roll calls, since a collection now begins at the entry's export, and not at the first.
+Sparing `slow` was not measured by itself. It changes only the number of questions, since evidence dismisses an inner `slow` in any case.
+
+The first rest ended when the exports were due, 0.3 s before the last call, and applied only among 16 traces or more. `storm-mixed` then had 2.9 roll calls and 2.5 verdicts.
+A round that had not settled by the last call was called again, and the last call judged before its round. So a trace now rests until the last call if that is near, and is judged after that round.
 
 ## Wrong guesses
 
 - The first probes carried trace and span IDs. The manual promises that only hashes of an unflagged request leave its host, so they are 5-byte keyed hashes now, which are also shorter.
 - A built-in `failed` hides any rule of the file's on the same span. Dismissing it would have silenced `spans = "any"` rules, so the span is judged once more as an inner one.
+- I took a finding for delivered once it was sent. A host that was killed just then lost one trace of twelve in a trial, so the coordinator now answers for a trigger until its host says that it has fired.
 - I thought that dismissal would end the known issue of a sidecar's call whose parent comes after 20 s. It cannot: a parent that is still running looks like one that died, and doubt stores.
 
 ## What is left

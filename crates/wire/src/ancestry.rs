@@ -27,7 +27,7 @@ pub enum FromHost {
     /// The agent answers looks on this link.
     Ready,
     Suspects(Vec<Suspect>),
-    /// These suspects have fired, and need no finding.
+    /// These suspects have fired, before their finding or for it. The coordinator no longer answers for them.
     Fired(Vec<u64>),
     /// Answers a [`ToHost::Look`], even if it is empty.
     Outlines {

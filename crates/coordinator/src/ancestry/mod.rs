@@ -93,7 +93,8 @@ pub(crate) struct Ancestry {
     unfired: HashSet<(HostId, u32, u64)>,
     /// For readers, how many triggers each trace may yet get. One that was not dismissed counts until its offer has come.
     pending: HashMap<TraceId, u32>,
-    firing: VecDeque<(Instant, TraceId)>,
+    /// Those that were not dismissed, each with when its offer has come. The origin may be lost before it fires.
+    firing: VecDeque<(Instant, Case)>,
     to_keep: Vec<Fingerprint>,
     findings: BTreeMap<HostId, Vec<Finding>>,
     upstream: Upstream,
@@ -167,22 +168,36 @@ impl Ancestry {
             for host in Vec::from_iter(look.awaited.iter().filter_map(|&id| common.fleet.find(id))) {
                 common.fleet.send(host, ToAgent::Ping);
             }
-            self.conclude(look, common, &mut orphans);
+            self.conclude(look, common);
         }
         for (id, findings) in std::mem::take(&mut self.findings) {
+            let fires = findings.iter().any(|finding| finding.health != Health::Healthy);
             self.send(id, ToHost::Findings(findings), &mut common.fleet);
+            common.fleet.find(id).filter(|_| fires).into_iter().for_each(|host| common.fleet.send(host, ToAgent::Ping));
         }
         if is_beat {
             self.beat_at = next_beat(now, BEAT);
+            self.adopt_unfired(common, &mut orphans);
             self.beat(common);
         }
         orphans
     }
 
+    fn adopt_unfired(&mut self, common: &Common, orphans: &mut Vec<Orphan>) {
+        for (_, case) in &self.firing {
+            if self.unfired.contains(&case.key())
+                && let Some(orphan) = orphan(case, common)
+            {
+                self.unfired.remove(&case.key());
+                orphans.push(orphan);
+            }
+        }
+    }
+
     fn beat(&mut self, common: &mut Common) {
         let now = common.now;
-        while let Some((_, trace)) = self.firing.pop_front_if(|(until, _)| *until <= now) {
-            self.end_pending(trace);
+        while let Some((_, case)) = self.firing.pop_front_if(|(until, _)| *until <= now) {
+            self.close(&case);
         }
         self.upstream.forget_old(now);
         self.ready.retain(|&id, _| common.fleet.find(id).is_some());
@@ -194,7 +209,7 @@ impl Ancestry {
         for (_, cases) in Vec::from_iter(self.waiting.extract_if(..=now, |_, _| true)) {
             for mut case in cases {
                 if self.has_fired(&case) {
-                    self.close(&case, false, now);
+                    self.close(&case);
                     continue;
                 }
                 if case.stage == Stage::Usual && !self.upstream.will_do(case.suspect.operation) {
@@ -257,7 +272,7 @@ impl Ancestry {
         ready.inspect(|&index| fleet.send(index, ToAgent::Ancestry(Box::new(message)))).is_some()
     }
 
-    fn conclude(&mut self, mut look: Look, common: &Common, orphans: &mut Vec<Orphan>) {
+    fn conclude(&mut self, mut look: Look, common: &Common) {
         let Common { fleet, now, .. } = common;
         look.trees.values_mut().for_each(Tree::sort);
         let has_all = !look.is_partial && !look.awaited.iter().any(|&id| is_within_reach(id, fleet, *now));
@@ -300,24 +315,18 @@ impl Ancestry {
                     health,
                     position,
                 });
-            } else if health != Health::Healthy && !self.has_fired(&case) {
-                orphans.extend(orphan(&case, common));
             }
-            self.close(&case, health != Health::Healthy, *now);
+            match health != Health::Healthy && suspect.trigger.is_some() {
+                true => self.firing.push_back((*now + STALL, case)),
+                false => self.close(&case),
+            }
         }
     }
 
-    fn close(&mut self, case: &Case, will_fire: bool, now: Instant) {
+    fn close(&mut self, case: &Case) {
         self.cases -= 1;
         let Some(HeldTrigger { trace, .. }) = case.suspect.trigger else { return };
         self.unfired.remove(&case.key());
-        match will_fire {
-            true => self.firing.push_back((now + STALL, trace)),
-            false => self.end_pending(trace),
-        }
-    }
-
-    fn end_pending(&mut self, trace: TraceId) {
         let count = self.pending.get_mut(&trace).expect("each suspect with a trigger is counted");
         *count -= 1;
         if *count == 0 {
@@ -340,7 +349,7 @@ fn is_heard_or_gone(id: HostId, fleet: &Fleet, now: Instant) -> bool {
     is_within_reach(id, fleet, now) || fleet.get(id).is_none_or(|host| !host.may_return())
 }
 
-/// `None` if the origin's pool is back on another link, where it has sent the suspect again. A coordinator that hears hardly
+/// `None` while the origin's pool is within reach, and so fires by itself. A coordinator that hears hardly
 /// any host is more likely cut off itself, and would otherwise store every error that a request survived.
 fn orphan(case: &Case, Common { fleet, store_clock, now, .. }: &Common) -> Option<Orphan> {
     let HeldTrigger { trace, class, kind, rule } = case.suspect.trigger?;

@@ -121,6 +121,26 @@ fn the_trigger_of_a_lost_host_stores_its_trace_unless_the_request_was_healthy() 
 }
 
 #[test]
+fn a_host_that_is_lost_before_it_acts_on_a_finding_loses_no_trace() {
+    for has_fired in [false, true] {
+        let mut rig = fleet(&[]);
+        rig.loose_span(0, 2, 10);
+        let number = rig.now_ms;
+        suspect(&mut rig, false);
+        while findings(&mut rig).is_empty() {
+            rig.run(5);
+        }
+        if has_fired {
+            rig.send(1, ToCoordinator::Ancestry(FromHost::Fired(vec![number])));
+        }
+        rig.kill(1);
+        rig.run(4_000);
+        assert_eq!(rig.core.stats().begun > 0, !has_fired);
+        assert_eq!(rig.revisions.is_empty(), has_fired);
+    }
+}
+
+#[test]
 fn a_stock_trace_gets_two_roll_calls_and_two_verdicts_however_many_exports_come() {
     for (delay_ms, answer_ms) in [(5_000, 0), (5_500, 0), (5_500, 200)] {
         let mut rig = Rig::on_defaults(12);

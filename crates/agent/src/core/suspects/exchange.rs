@@ -87,7 +87,9 @@ impl Agent {
     }
 
     fn take_finding(&mut self, Finding { number, health, position }: Finding) {
-        let Some(Open { suspect, operation, held, .. }) = self.suspects.remove(number) else { return };
+        let fires = health != Health::Healthy && self.suspects.open.get(&number).is_some_and(|it| it.held.is_some());
+        let open = if fires { Some(self.withdraw(number)) } else { self.suspects.remove(number) };
+        let Some(Open { suspect, operation, held, .. }) = open else { return };
         let was_always_inner = self.suspects.operations.get(operation).is_always_inner();
         position.into_iter().for_each(|position| self.suspects.operations.learn(operation, position, self.now.ms));
         let known = self.suspects.operations.get(operation);

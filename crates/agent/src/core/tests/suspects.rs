@@ -94,6 +94,8 @@ fn only_a_healthy_request_dismisses_a_trigger_and_any_other_fires_as_of_its_span
         assert!(!rig.agent.may_say_goodbye());
         rig.find_all(health, Position::Inner);
         assert_eq!(rig.fired_and_dismissed(Class::Error), counts);
+        let told = rig.take(|_, it| matches!(it, ToCoordinator::Ancestry(FromHost::Fired(_))).then_some(()));
+        assert_eq!(told.len() as u64, counts.0);
         assert_eq!(
             Vec::from_iter(rig.offers().iter().map(|(_, offer)| offer.waited_ms)),
             vec![5_600; counts.0 as usize]
