@@ -32,6 +32,7 @@ pub const KIND_CONSUMER: u64 = 5;
 pub const REMOTE_PARENT: u32 = 0x300;
 /// Micrometer's value for a tag that does not apply.
 pub const NO_ERROR_TYPE: &[u8] = b"none";
+const SPRING_CODE_KEY: &str = "status";
 
 /// Whether the span failed. Triggers, causes, search and every API go by this.
 pub fn has_failed(span: &[u8]) -> bool {
@@ -46,6 +47,11 @@ pub fn has_http_status(span: &[u8]) -> bool {
 /// Whether an attribute with this key can show that its span failed.
 pub fn is_status_key(key: &[u8]) -> bool {
     Key::of(key).is_some()
+}
+
+/// Whether an attribute with this key can change if its span has failed, alone or beside another.
+pub fn bears_on_outcome(key: &[u8]) -> bool {
+    is_status_key(key) || key == SPRING_CODE_KEY.as_bytes()
 }
 
 /// What an attribute can say about how its span ended.
@@ -147,7 +153,10 @@ impl Outcome {
         let value = attribute::repeated(pair, field::VALUE).last().unwrap_or_default();
         let is = |word: &[u8]| attribute::text(value).eq_ignore_ascii_case(word);
         match key {
-            Key::Http | Key::Rpc if is(REDACTED.as_bytes()) => self.has_hidden_code = true,
+            // The length spares printing each code that is a number.
+            Key::Http | Key::Rpc if value.len() > REDACTED.len() && is(REDACTED.as_bytes()) => {
+                self.has_hidden_code = true
+            }
             Key::Http => match http_code(value) {
                 None => self.has_no_response |= is(b"0"),
                 code => self.http = self.http.max(code),
@@ -210,6 +219,6 @@ fn spring_class(outcome: &[u8]) -> Option<u16> {
 
 /// Spring's `status`, or else the first code of the class. Without `outcome`, so plain a key could mean anything.
 fn spring_code(class: u16, span: &[u8]) -> u16 {
-    let status = attribute::find(span, field::SPAN_ATTRIBUTES, "status").and_then(http_code);
+    let status = attribute::find(span, field::SPAN_ATTRIBUTES, SPRING_CODE_KEY).and_then(http_code);
     status.filter(|code| code / 100 == class).unwrap_or(class * 100)
 }

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use memchr::memmem;
 
+use crate::pattern::ending_bit;
+
 /// A user's name that is this long, and has no password, is taken for a token.
 const SHORTEST_TOKEN: usize = 32;
 /// `&`, as Go writes it in JSON.
@@ -24,9 +26,9 @@ pub const KEYS: [&str; 11] = [
     "db.connection_string",
 ];
 /// The ends of further names that are secret in a query, such as those of signed URLs.
-const PARAMETERS: [&str; 6] = ["sig", "signature", "credential", "accesskeyid", "jwt", "pwd"];
+const PARAMETERS: Ends = Ends::new(&["sig", "signature", "credential", "accesskeyid", "jwt", "pwd"]);
 /// The ends of the keys whose values are searched for URLs.
-const PLACES: [&str; 13] = [
+const PLACES: Ends = Ends::new(&[
     "url",
     "uri",
     "url.full",
@@ -40,34 +42,54 @@ const PLACES: [&str; 13] = [
     "message",
     "otel.status_description",
     "exception.stacktrace",
-];
+]);
 
-fn ends_in_any(text: &[u8], ends: &[&str]) -> bool {
-    ends.iter()
-        .any(|end| text.len().checked_sub(end.len()).is_some_and(|at| text[at..].eq_ignore_ascii_case(end.as_bytes())))
+/// Texts that another may end in, and their [`ending_bit`]s, which rule out most others at once.
+struct Ends(&'static [&'static str], u128);
+
+impl Ends {
+    const fn new(ends: &'static [&'static str]) -> Self {
+        let (mut bits, mut rest) = (0, ends);
+        while let [end, others @ ..] = rest {
+            (bits, rest) = (bits | ending_bit(end.as_bytes()), others);
+        }
+        Self(ends, bits)
+    }
+
+    #[inline]
+    fn end(&self, text: &[u8]) -> bool {
+        let is_end = |end: &&str| {
+            text.len().checked_sub(end.len()).is_some_and(|at| text[at..].eq_ignore_ascii_case(end.as_bytes()))
+        };
+        self.1 & ending_bit(text) != 0 && self.0.iter().any(is_end)
+    }
 }
 
+#[inline]
 pub(crate) fn may_hold_url(key: &[u8]) -> bool {
-    ends_in_any(key, &PLACES)
+    PLACES.end(key)
 }
 
-/// False only if [`secrets_in`] finds none, also when `bytes` are joined to others for which it is false.
-pub fn may_have_secret(bytes: &[u8]) -> bool {
+/// False only if [`secrets_in`] finds none.
+pub(crate) fn may_have_secret(bytes: &[u8]) -> bool {
     memchr::memchr2(b'=', b'@', bytes).is_some()
 }
 
 /// Where the text has a URL's password, or the value of a secret parameter, in order and with no overlap.
 pub(crate) fn secrets_in(text: &[u8], is_hidden_key: impl Fn(&[u8]) -> bool) -> Vec<Range<usize>> {
-    let mut secrets = Vec::from_iter(memmem::find_iter(text, b"://").filter_map(|at| password_at(text, at + 3)));
-    let mut read = 0;
+    let (mut secrets, mut read) = (Vec::new(), 0);
+    if memchr::memchr(b'@', text).is_some() {
+        secrets.extend(memmem::find_iter(text, b"://").filter_map(|at| password_at(text, at + 3)));
+    }
     while let Some(sign) = memchr::memchr(b'=', &text[read..]).map(|len| read + len) {
-        let start = text[read..sign].iter().rposition(|byte| ends_url(byte) || b"?&#;".contains(byte));
+        let start =
+            text[read..sign].iter().rposition(|byte| ends_url(byte) || matches!(byte, b'?' | b'&' | b'#' | b';'));
         let start = start.map_or(read, |before| read + before + 1);
         read = sign + 1;
         let name = innermost_name(&text[start..sign]);
         // A stack trace's `token=token` follows a space.
         let is_in_url = !text[..start].last().is_some_and(ends_url);
-        if is_in_url && (is_hidden_key(name) || ends_in_any(name, &PARAMETERS)) {
+        if is_in_url && (is_hidden_key(name) || PARAMETERS.end(name)) {
             // A semicolon parts values only where it began this one, as in JDBC's URLs.
             let ends: &[u8] = if text[..start].ends_with(b";") { b";&#" } else { b"&#" };
             let is_end = |&at: &usize| ends_url(&text[at]) || ends.contains(&text[at]) || text[at..].starts_with(AND);
@@ -95,11 +117,14 @@ fn is_in_a_name(byte: &u8) -> bool {
 }
 
 fn ends_url(byte: &u8) -> bool {
-    b"\"<>".contains(byte) || byte.is_ascii_whitespace()
+    matches!(byte, b'"' | b'<' | b'>') || byte.is_ascii_whitespace()
 }
 
 /// `password` of `user[password]`, however that is escaped.
 fn innermost_name(mut name: &[u8]) -> &[u8] {
+    if !name.iter().any(|byte| matches!(byte, b'[' | b']' | b'%' | b'\\')) {
+        return name;
+    }
     for closing in [&b"]"[..], b"%5D", b"%5d"] {
         name = name.strip_suffix(closing).unwrap_or(name);
     }

@@ -202,9 +202,11 @@ impl Judge {
     #[inline]
     fn each_copy(&mut self, header: &Header, span: &[u8], source: &Source, now_ms: u64) -> Option<(Class, Cause)> {
         let head = LazyCell::new(|| SpanHead::scan(span));
+        let mut shown = None;
         if header.flags & flag::TOP != 0 && self.rules.redact.is_wary {
-            let redactor = self.source_redactors.get(&self.rules.redact, source);
-            self.plain_names.note(head.name, *redactor.name(head.name, span) == *head.name);
+            let name = SpanHead::scan_timing(span).name;
+            let shown = shown.insert(self.source_redactors.get(&self.rules.redact, source).name(name, span));
+            self.plain_names.note(name, **shown == *name);
         }
         if !self.may_fire[usize::from(header.flags)] {
             return None;
@@ -217,7 +219,7 @@ impl Judge {
         let ending = LazyCell::new(|| Ending::of(header.flags, span));
         let failed = LazyCell::new(|| *ending == Ending::Failed);
         // A failure's duration, be it a quick refusal or a timeout, says nothing of what is usual.
-        let suspect = is_request.then(|| self.time_request(span, source, !*failed, now_ms)).flatten();
+        let suspect = is_request.then(|| self.time_request(span, shown, source, !*failed, now_ms)).flatten();
         let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
         if header.flags & flag::FIRED != 0 && fires(BuiltIn::Failed) {
             if self.labels.len() == MOST_LABELS {
@@ -306,16 +308,24 @@ impl Judge {
 
     /// Judges by its duration alone a request that may have been waiting for its threshold. It is not counted again.
     pub fn judge_again(&mut self, header: &Header, span: &[u8], source: &Source, came_ms: u64) -> Option<Cause> {
-        let suspect = self.time_request(span, source, false, came_ms)?;
+        let suspect = self.time_request(span, None, source, false, came_ms)?;
         let threshold_ns = self.judge_suspect(suspect, header.trace, span, source, came_ms)?;
         Some(Cause { threshold_ns: Some(threshold_ns), ..self.cause(SLOW_RULE, span, source) })
     }
 
-    fn time_request(&mut self, span: &[u8], source: &Source, counts: bool, now_ms: u64) -> Option<Suspect> {
+    /// `shown` is the span's name as it may leave the host, if that is known.
+    fn time_request<'a>(
+        &mut self,
+        span: &'a [u8],
+        shown: Option<Cow<'a, [u8]>>,
+        source: &Source,
+        counts: bool,
+        now_ms: u64,
+    ) -> Option<Suspect> {
         let head = SpanHead::scan_timing(span);
         let duration_ns = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS)?;
         let service = self.rules.redact.service(&source.service);
-        let name = self.source_redactors.get(&self.rules.redact, source).name(head.name, span);
+        let name = shown.unwrap_or_else(|| self.source_redactors.get(&self.rules.redact, source).name(head.name, span));
         let key = self.rules.redact.cluster_key.operation(&operations::borrowed_name(&name));
         self.timings.time(&operations::borrowed_name(service.as_bytes()), key, duration_ns, counts, now_ms)
     }

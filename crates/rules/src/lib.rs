@@ -21,6 +21,9 @@ mod operations;
 mod pattern;
 mod plain_names;
 mod push;
+#[cfg(test)]
+#[path = "../tests/support/random_spans.rs"]
+mod random_spans;
 mod recent;
 mod redact;
 mod replays;
@@ -40,9 +43,9 @@ pub use judge::Judge;
 pub use links::{Link, has_dropped_received_links, links, received_links};
 pub use merger::{Merger, MergerConfig};
 pub use operations::name;
-pub use outcome::{has_failed, is_status_key};
+pub use outcome::{bears_on_outcome, has_failed, is_status_key};
 pub use push::is_cancelled;
-pub use redact::Redactor;
+pub use redact::{Check, Redactor};
 pub use request::{Role, decides_outcome, is_nested, is_parent_remote, only_receives, record_has_failed};
 pub use routine::{begins_response, request_name};
 pub use timings::Timings;

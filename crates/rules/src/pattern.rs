@@ -57,7 +57,7 @@ impl Pattern {
 
 /// A bit that stands for the text's last two bytes, or every bit if it is shorter.
 #[inline]
-pub fn ending_bit(text: &[u8]) -> u128 {
+pub const fn ending_bit(text: &[u8]) -> u128 {
     let [.., before, last] = text else { return u128::MAX };
     1 << (before.to_ascii_lowercase().wrapping_mul(29).wrapping_add(last.to_ascii_lowercase()) % 128)
 }

@@ -1,5 +1,7 @@
 //! Keeps the values of named attributes on their host: in spans and sources, and wherever Backtrail repeats them.
 
+mod glance;
+
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -9,6 +11,7 @@ use backtrail_model::identity::REDACTED;
 use backtrail_model::proto::{Fields, SpanHead, Value, write_field};
 use backtrail_model::record::{self, Body, Record};
 use backtrail_model::{Cause, ClusterKey, Source, Text, service};
+pub use glance::Check;
 use serde::Deserialize;
 
 use crate::attribute::{self, field};
@@ -59,6 +62,9 @@ pub struct Redactor {
     pub(crate) cluster_key: ClusterKey,
     pub(crate) hides_service: bool,
     pub(crate) hides_namespace: bool,
+    /// It hides the attributes from which a client takes a call's address, or its service.
+    hides_address: bool,
+    hides_callee: bool,
     /// From [`Redactor::learn`].
     others: Option<Arc<HiddenValues>>,
     /// From [`Redactor::strict`].
@@ -79,7 +85,9 @@ impl Redactor {
             redactor.hides_messages() || redactor.hides_any(&PATH_KEYS) || redactor.hides_any(&URL_KEYS);
         let [hides_service, hides_namespace] =
             [service::NAME_KEY, service::NAMESPACE_KEY].map(|key| redactor.hides_any(&[key]));
-        Self { hides_service, hides_namespace, hides_without_attribute, ..redactor }
+        let hides_address = [HOST_KEYS, PORT_KEYS, URL_KEYS].iter().any(|keys| redactor.hides_any(keys));
+        let hides_callee = hides_service || redactor.hides_any(&SERVICE_KEYS);
+        Self { hides_service, hides_namespace, hides_address, hides_callee, hides_without_attribute, ..redactor }
     }
 
     /// Also hides the built-in [`credentials`].
@@ -137,14 +145,21 @@ impl Redactor {
         self.keys.is_empty()
     }
 
+    #[inline]
     pub fn hides(&self, key: &[u8]) -> bool {
-        let folded = (!key.is_ascii()).then(|| fold_case(&String::from_utf8_lossy(key)));
-        let key = folded.as_ref().map_or(key, String::as_bytes);
-        self.endings & ending_bit(key) != 0 && self.keys.iter().any(|pattern| pattern.matches_any_case(key))
+        let hides_folded = |key: &[u8]| {
+            self.endings & ending_bit(key) != 0 && self.keys.iter().any(|pattern| pattern.matches_any_case(key))
+        };
+        if key.is_ascii() {
+            hides_folded(key)
+        } else {
+            hides_folded(fold_case(&String::from_utf8_lossy(key)).as_bytes())
+        }
     }
 
     /// Whether it hides the secrets of any URL in this attribute's value.
-    pub fn searches(&self, key: &[u8]) -> bool {
+    #[inline]
+    fn searches(&self, key: &[u8]) -> bool {
         self.searches_urls && credentials::may_hold_url(key)
     }
 
@@ -159,12 +174,11 @@ impl Redactor {
         self.secrets_in(if has_url { name } else { &[] }).into_iter().map(|secret| &name[secret])
     }
 
-    pub fn has_secret_in_name(&self, name: &[u8]) -> bool {
+    fn has_secret_in_name(&self, name: &[u8]) -> bool {
         self.secrets_in_name(name).next().is_some()
     }
 
-    /// Whether it leaves a span as it is unless it [hides](Self::hides) or [searches](Self::searches) one of that span's
-    /// attributes, or [one of its names](Self::has_secret_in_name) has a secret.
+    /// Whether it leaves a span as it is if each of its fields [passes](Self::passes).
     pub fn changes_only_by_key(&self) -> bool {
         self.others.is_none() && !self.hides_without_attribute
     }
@@ -193,9 +207,13 @@ impl Redactor {
 
     /// The name of `span`, which is `name`, as it may leave the host.
     pub fn name<'a>(&self, name: &'a [u8], span: &[u8]) -> Cow<'a, [u8]> {
-        if self.is_empty() {
+        if self.is_empty() || self.changes_only_by_key() && self.passes_span(span) {
             return name.into();
         }
+        self.searched_name(name, span)
+    }
+
+    fn searched_name<'a>(&self, name: &'a [u8], span: &[u8]) -> Cow<'a, [u8]> {
         let mut search = Search::new(self, REDACTED);
         search.rewrite(span, Message::Span, 0);
         search.secrets(span).conceal(name)
@@ -203,13 +221,20 @@ impl Redactor {
 
     /// Hides this span's hidden values in the names and status messages of other spans too. It is for one trace's copy of the redactor.
     pub fn learn(&mut self, span: &[u8]) {
-        self.learn_from(span, Message::Span);
+        if !self.passes_span(span) {
+            self.learn_from(span, Message::Span);
+        }
     }
 
     /// The same for the hidden values of a resource and a scope.
     pub fn learn_source(&mut self, source: &Source) {
-        self.learn_from(&source.resource, Message::Attributes(field::RESOURCE_ATTRIBUTES));
-        self.learn_from(&source.scope, Message::Attributes(field::SCOPE_ATTRIBUTES));
+        for (bytes, number) in
+            [(&source.resource, field::RESOURCE_ATTRIBUTES), (&source.scope, field::SCOPE_ATTRIBUTES)]
+        {
+            if !attribute::repeated(bytes, number).all(|pair| self.passes_pair(pair)) {
+                self.learn_from(bytes, Message::Attributes(number));
+            }
+        }
     }
 
     fn learn_from(&mut self, bytes: &[u8], message: Message) {
@@ -257,6 +282,9 @@ impl Redactor {
             let alias = self.cluster_key.conceal(private);
             return [&name[..name.len() - private.len()], alias.as_bytes()].concat().into();
         }
+        if self.changes_only_by_key() && !self.has_secret_in_name(name) {
+            return name.into();
+        }
         let values =
             self.hidden_path(name, false).into_iter().chain(self.others_in(name)).chain(self.secrets_in_name(name));
         Secrets::new(values.map(Cow::Borrowed).collect(), None, Some(self.cluster_key)).conceal(name)
@@ -296,10 +324,9 @@ impl Redactor {
                 Body::Span(span) => Record { header, body: Body::Span(&self.span(span)) }.append_to(out),
                 // A client takes these from the span's attributes, and the record does not say from which.
                 Body::Call { span, number, dialled, service } => {
-                    let address = [HOST_KEYS, PORT_KEYS, URL_KEYS].iter().any(|keys| self.hides_any(keys));
-                    let address = address.then(|| self.cluster_key.conceal_address(&String::from_utf8_lossy(dialled)));
-                    let name = (self.hides_service || self.hides_any(&SERVICE_KEYS))
-                        .then(|| self.cluster_key.conceal(service));
+                    let address =
+                        self.hides_address.then(|| self.cluster_key.conceal_address(&String::from_utf8_lossy(dialled)));
+                    let name = self.hides_callee.then(|| self.cluster_key.conceal(service));
                     let dialled = address.as_ref().map_or(dialled, |alias| alias.as_bytes());
                     let service = name.as_ref().map_or(service, |alias| alias.as_bytes());
                     let service = &service[..service.len().min(MAX_PATH_LEN)];
@@ -312,7 +339,7 @@ impl Redactor {
 
     /// A span as it may leave the host. It fits in a record if the original does.
     pub fn span<'a>(&self, span: &'a [u8]) -> Cow<'a, [u8]> {
-        if self.is_empty() {
+        if self.is_empty() || self.changes_only_by_key() && self.passes_span(span) {
             return span.into();
         }
         let marked = self.span_with_mark(span, REDACTED);

@@ -1,5 +1,6 @@
 //! Choosing and making templates for a stream of spans, in bounded memory.
 
+use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use crate::FIXED_LEN;
 use crate::field::{Scanned, find_name, hash, same};
 use crate::pattern::Choices;
 use crate::shape::{Keep, Shape};
+use crate::slots::Places;
 use crate::template::Template;
 
 /// A shape or template is made for the span that is the third to need it.
@@ -28,6 +30,7 @@ pub(crate) type Map<V> = HashMap<u64, V, FixedState>;
 struct Held {
     template: Arc<Template>,
     used_at: u64,
+    marks: OnceCell<Option<Places>>,
 }
 
 /// Numbers templates from 1. A number keeps its template until [`Learner::retire`] frees it. The same spans in the
@@ -97,6 +100,21 @@ impl Learner {
     #[inline]
     pub fn get(&self, number: u16) -> Option<&Arc<Template>> {
         Some(&self.table.held.get(usize::from(number))?.as_ref()?.template)
+    }
+
+    /// A template, and the slots that `mark` picks from it. That is asked once for each template until [`Learner::forget_marks`].
+    #[inline]
+    pub fn get_marked(
+        &self,
+        number: u16,
+        mark: impl FnOnce(&Template) -> Option<Places>,
+    ) -> Option<(&Arc<Template>, Option<Places>)> {
+        let held = self.table.held.get(usize::from(number))?.as_ref()?;
+        Some((&held.template, *held.marks.get_or_init(|| mark(&held.template))))
+    }
+
+    pub fn forget_marks(&mut self) {
+        self.table.held.iter_mut().flatten().for_each(|held| held.marks = OnceCell::new());
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = u16> {
@@ -334,7 +352,7 @@ impl Table {
         if let Some(template) = template {
             self.bytes += template.weight();
             self.by_id.insert(template.id(), number);
-            *place = Some(Held { template: Arc::new(template), used_at: self.now });
+            *place = Some(Held { template: Arc::new(template), used_at: self.now, marks: OnceCell::new() });
         }
     }
 }

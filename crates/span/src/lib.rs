@@ -38,7 +38,7 @@ pub use learner::Learner;
 pub use outline::timing;
 pub use plan::{Layout, Plan, Planned, Plans};
 pub use planner::{Full, Planner};
-pub use slots::SlotRef;
+pub use slots::{Places, SlotRef};
 pub use template::{Template, unzigzag, zigzag};
 pub use text::{Text, hex_bytes, hex_digits};
 

@@ -5,26 +5,41 @@ use backtrail_model::record::EXCEPTION_EVENT;
 
 use crate::field::{Role, tag};
 use crate::template::unzigzag;
-use crate::{FIXED_LEN, Template};
+use crate::{FIXED_LEN, Places, Template};
 
 impl Template {
     /// Whether one of its spans may tell how it ended: by a status, an exception event, or an attribute whose key `is_outcome`.
     pub fn may_tell_outcome(&self, is_outcome: impl Fn(&[u8]) -> bool) -> bool {
-        self.slots().any(|slot| match (slot.role, slot.tag) {
-            (Role::Plain, tag::EVENT_NAME) if slot.in_event && slot.has_rest => {
-                EXCEPTION_EVENT.starts_with(slot.constant)
+        self.outcome_places(is_outcome).is_none_or(|places| !places.is_empty())
+    }
+
+    /// The slots of its status and of those attributes. `None` if another field may tell how a span ended.
+    pub fn outcome_places(&self, is_outcome: impl Fn(&[u8]) -> bool) -> Option<Places> {
+        self.slots().enumerate().try_fold(Places::default(), |places, (place, slot)| match (slot.role, slot.tag) {
+            (Role::Plain, tag::EVENT_NAME) if slot.in_event => {
+                let may_be_exception = if slot.has_rest {
+                    EXCEPTION_EVENT.starts_with(slot.constant)
+                } else {
+                    slot.constant == EXCEPTION_EVENT
+                };
+                (!may_be_exception).then_some(places)
             }
-            (Role::Plain, tag::EVENT_NAME) if slot.in_event => slot.constant == EXCEPTION_EVENT,
-            _ if slot.in_event => false,
-            (Role::Attribute, _) => is_outcome(slot.key),
-            (role, tag) => role == Role::Plain && matches!(tag, tag::STATUS | tag::ATTRIBUTE | tag::EVENT),
+            _ if slot.in_event => Some(places),
+            (Role::Attribute, _) if is_outcome(slot.key) => places.with(place),
+            (Role::Plain, tag::STATUS) => places.with(place),
+            (Role::Plain, tag::ATTRIBUTE | tag::EVENT) => None,
+            _ => Some(places),
         })
     }
 
     /// The name that all its spans have, and their kind unless [`timing`] gives that. `None` if these have to be decoded,
     /// or if a span [may tell how it ended](Self::may_tell_outcome).
     pub fn outline(&self, is_outcome: impl Fn(&[u8]) -> bool) -> Option<(&[u8], Option<u8>)> {
-        (!self.may_tell_outcome(is_outcome)).then_some(())?;
+        self.name_and_kind().filter(|_| !self.may_tell_outcome(is_outcome))
+    }
+
+    /// As [`Template::outline`], whatever its spans tell of their outcome.
+    pub fn name_and_kind(&self) -> Option<(&[u8], Option<u8>)> {
         let (mut name, mut kind) = (&[][..], Some(0));
         let first_rest = self.slots.iter().find(|slot| slot.has_rest);
         for slot in self.slots.iter().filter(|slot| !slot.in_event) {

@@ -15,6 +15,30 @@ pub struct SlotRef<'a> {
     pub constant: &'a [u8],
 }
 
+/// Some of a template's first 64 slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Places(u64);
+
+impl Places {
+    /// `None` if the place is past those that it can hold.
+    pub fn with(self, place: usize) -> Option<Self> {
+        Some(Self(self.0 | 1_u64.checked_shl(place.try_into().ok()?)?))
+    }
+
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Whether it has the place 0. Each other place then moves down by one.
+    #[inline(always)]
+    pub(crate) fn take_first(&mut self) -> bool {
+        let has_first = self.0 & 1 != 0;
+        self.0 >>= 1;
+        has_first
+    }
+}
+
 impl Template {
     /// It panics if there is no slot at that place.
     #[inline]

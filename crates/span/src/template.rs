@@ -8,6 +8,7 @@ use backtrail_model::record::Malformed;
 
 use crate::FIXED_LEN;
 use crate::field::{Field, MOST_FIELDS, Role, Scanned, head_place, same, tag, take_number, take_sized};
+use crate::slots::{Places, SlotRef};
 use crate::text::{self, Text};
 
 /// The fields, keys and recurring text of many spans. Equal templates have equal bytes on every host.
@@ -26,6 +27,15 @@ pub(crate) struct Slot {
     pub in_event: bool,
     pub key: Range<u16>,
     pub constant: Range<u16>,
+}
+
+impl Slot {
+    #[inline(always)]
+    fn take_rest<'a>(&self, values: &mut &'a [u8]) -> Result<Text<'a>, Malformed> {
+        let rest =
+            if tag::has_length(self.tag) { Text::take(values) } else { take_number(self.tag, values).map(Text::Raw) };
+        rest.ok_or(Malformed)
+    }
 }
 
 /// One field of a span, put together from its slot and the values.
@@ -133,8 +143,7 @@ impl Template {
                 Role::Head => word = head[head_place(slot.tag).ok_or(Malformed)?],
                 Role::EventTime => word = take_time(&mut values).ok_or(Malformed)?,
                 _ if !slot.has_rest => {}
-                _ if tag::has_length(slot.tag) => rest = Text::take(&mut values).ok_or(Malformed)?,
-                _ => rest = Text::Raw(take_number(slot.tag, &mut values).ok_or(Malformed)?),
+                _ => rest = slot.take_rest(&mut values)?,
             }
             let (&Slot { role, tag, in_event, .. }, key) = (slot, self.part(&slot.key));
             each(Filled { role, tag, in_event, key, constant: self.part(&slot.constant), rest, word });
@@ -190,6 +199,36 @@ impl Template {
             _ => {}
         })?;
         Ok(head)
+    }
+
+    /// Passes on the slots at these places, each with its rest. It refuses the same values as [`Template::decode`].
+    #[inline]
+    pub fn pick<'a>(
+        &'a self,
+        mut places: Places,
+        values: &'a [u8],
+        mut each: impl FnMut(SlotRef<'a>, Text<'a>),
+    ) -> Result<(), Malformed> {
+        let (_, mut values) = split_fixed(values)?;
+        read_varint(&mut values).ok_or(Malformed)?;
+        for (place, slot) in self.slots.iter().enumerate() {
+            let rest = match slot.role {
+                _ if !slot.has_rest => Text::Raw(&[]),
+                Role::EventTime => read_varint(&mut values).map(|_| Text::Raw(&[])).ok_or(Malformed)?,
+                _ => slot.take_rest(&mut values)?,
+            };
+            if places.take_first() {
+                each(self.slot(place), rest);
+            }
+        }
+        values.is_empty().then_some(()).ok_or(Malformed)
+    }
+
+    /// Appends as OTLP only the fields at these places, which must be plain fields or attributes outside any event.
+    pub fn decode_only(&self, places: Places, values: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
+        self.pick(places, values, |SlotRef { role, tag, in_event, key, constant, .. }, rest| {
+            Filled { role, tag, in_event, key, constant, rest, word: 0 }.write(out);
+        })
     }
 
     /// Passes on the key of each of the span's own attributes that has a value, and the one field of its `AnyValue`.

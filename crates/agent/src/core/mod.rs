@@ -27,6 +27,7 @@ mod patience;
 mod pin;
 mod pin_redactor;
 mod pins;
+mod plain_spans;
 mod pool_search;
 mod rates;
 mod recent_calls;

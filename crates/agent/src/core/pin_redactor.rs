@@ -1,14 +1,14 @@
 //! A pin's own copy of the redactor, which has learnt the values that the trace's spans hide.
 
-use std::collections::BTreeSet;
-
 use backtrail_model::record::Body;
 use backtrail_rules::{Judge, Redactor};
 use backtrail_span::Learner;
+use smallvec::SmallVec;
 
 use super::pin::Pin;
+use super::plain_spans::name_if_nothing_is_hidden;
 use super::sources::{Held, Sources};
-use super::templates::{name_if_nothing_is_hidden, span_of};
+use super::templates::span_of;
 use crate::pool::Pool;
 
 /// Of the records that have come since the last reading, about this many bytes are read, so that a giant trace is not held up.
@@ -24,13 +24,14 @@ pub struct PinRedactor {
     version: u64,
     /// Only the last part can grow, so the others are read once.
     parts_read: usize,
-    /// The number and the generation of each source that it has learnt.
-    sources: BTreeSet<(u32, u32)>,
+    /// The number and the generation of each source that it has learnt, in order.
+    sources: SmallVec<[(u32, u32); 4]>,
 }
 
 impl PinRedactor {
     pub fn learn_source(&mut self, number: u32, held: &Held) {
-        if self.sources.insert((number, held.generation)) {
+        if let Err(place) = self.sources.binary_search(&(number, held.generation)) {
+            self.sources.insert(place, (number, held.generation));
             self.redactor.learn_source(&held.source);
         }
     }
@@ -60,7 +61,7 @@ impl Pin {
             rules: judge.version(),
             version: 0,
             parts_read: 0,
-            sources: BTreeSet::new(),
+            sources: SmallVec::new(),
         };
         let (own, mut read) = (self.redactor.get_or_insert_with(|| Box::new(new())), 0);
         for extent in self.records.parts[own.parts_read..].iter().rev().filter_map(|part| part.extent) {
@@ -74,9 +75,7 @@ impl Pin {
                     own.learn_source(number, held);
                 }
                 if let Body::Templated { template, values } = record.body
-                    && templates
-                        .get(template)
-                        .is_some_and(|it| name_if_nothing_is_hidden(it, values, &own.redactor).is_some())
+                    && name_if_nothing_is_hidden(templates, template, values, &own.redactor).is_some()
                 {
                     continue;
                 }

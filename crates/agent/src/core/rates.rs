@@ -16,8 +16,8 @@ use backtrail_model::rates::{INTERVAL_MS, KEPT_REPORTS, MOST_OPERATIONS, RateRep
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, flag};
 use backtrail_model::trail::is_marked;
 use backtrail_model::{OperationKey, Text, TraceId};
-use backtrail_rules::{Role, is_nested, is_status_key, only_receives, record_has_failed};
-use backtrail_span::{Template, inline, timing};
+use backtrail_rules::{Role, bears_on_outcome, has_failed, is_nested, only_receives, record_has_failed};
+use backtrail_span::{Places, Template, inline, timing};
 use backtrail_wire::inquiry::HostAnswer;
 use copies::{Copies, Counted};
 use foldhash::fast::FixedState;
@@ -76,8 +76,8 @@ struct Shortcut {
     row: Option<usize>,
     /// That row is only for those of which this is true.
     enters_fleet: bool,
-    /// Set if they need no decoding: their kind, unless their values give it.
-    outline: Option<Option<u8>>,
+    /// Set if a success needs no decoding: their kind, unless their values give it, and the fields that can show a failure.
+    outline: Option<(Option<u8>, Places)>,
     /// The first of them was a queue's delivery to a server inside the fleet, or was cancelled, so each is examined.
     is_delivery: bool,
 }
@@ -212,6 +212,12 @@ impl Rates {
     }
 }
 
+/// Judges a span by the fields at these places alone. `buffer` only lends its room.
+fn shows_success(template: &Template, places: Places, values: &[u8], buffer: &mut Vec<u8>) -> bool {
+    buffer.clear();
+    template.decode_only(places, values, buffer).is_ok() && !has_failed(buffer)
+}
+
 impl Agent {
     /// Counts a visit's own span. `templates` are those of its feed.
     ///
@@ -230,10 +236,13 @@ impl Agent {
         if let Body::Templated { template: number, values } = body {
             template = templates.get(usize::from(number).wrapping_sub(1));
             shortcut = template.and_then(|template| rates.shortcuts.get(&by_template(template)).copied());
-            if let Some(Shortcut { row, enters_fleet, outline: Some(kind), is_delivery: false }) = shortcut
+            if let Some(Shortcut { row, enters_fleet, outline: Some((kind, places)), is_delivery: false }) = shortcut
                 && !(is_inner && (expects_deliveries || header.flags & flag::FAILED != 0))
                 && let Some(head) = timing(values).map(|head| SpanHead { kind: kind.unwrap_or(head.kind), ..head })
                 && let Some(role) = Role::of_head(header, &head).filter(|it| it.enters_fleet() == Some(enters_fleet))
+                && (places.is_empty()
+                    || header.visit != LOOSE_VISIT
+                        && template.is_some_and(|it| shows_success(it, places, values, &mut rates.decoded)))
             {
                 rates.count(row, header, &head, role, false, header.flags & flag::FAILED != 0);
                 return 0;
@@ -268,7 +277,8 @@ impl Agent {
                 && (has_failed || expects_deliveries || shortcut.is_none_or(|shortcut| shortcut.is_delivery))
                 && self.judge.is_delivery(&held.source.service, span);
             if let Some(template) = template.filter(|_| shortcut.is_none()) {
-                let outline = template.outline(is_status_key).map(|(_, kind)| kind);
+                let outline =
+                    template.name_and_kind().map(|(_, kind)| kind).zip(template.outcome_places(bears_on_outcome));
                 let is_delivery = is_delivery || is_inner && is_cancelled();
                 rates.shortcuts.insert(by_template(template), Shortcut { row, enters_fleet, outline, is_delivery });
             }

@@ -16,6 +16,7 @@ use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, flag};
 use backtrail_model::{Class, RuleTag, Source, Text, proxy};
 use backtrail_rules::{decides_outcome, is_parent_remote};
+use backtrail_span::tag;
 
 use super::Agent;
 use super::sources::Held;
@@ -85,6 +86,7 @@ impl Relays {
     pub fn wants(&self, header: &Header, span: &[u8], source: &Source) -> bool {
         let is_call = |head: SpanHead<'_>| u64::from(head.kind) == KIND_CLIENT && head.parent != 0;
         header.visit == LOOSE_VISIT
+            && (decides_outcome(header.flags) || !ends_in_local_parent(span))
             && is_call(SpanHead::scan_timing(span))
             && match decides_outcome(header.flags) {
                 true => proxy::is_proxys(span),
@@ -112,6 +114,12 @@ impl Relays {
     pub fn since_ms(&self) -> Option<u64> {
         self.queues.iter().filter_map(|queue| Some(queue.front()?.came_ms)).min()
     }
+}
+
+/// The OTLP ports put a span's flags last, so most spans need no scan. A value that ended in these bytes would hide one relay.
+#[inline]
+fn ends_in_local_parent(span: &[u8]) -> bool {
+    matches!(span, [.., tag::FLAGS, 1, _, 1, 0, 0])
 }
 
 impl Agent {

@@ -240,6 +240,7 @@ impl Agent {
         self.lost_waiting_ms = self.waiting_since_ms();
         self.judge.set_rules(rules.with_key(self.settings.key));
         // What is redacted may have changed.
+        self.templates.forget_marks();
         self.links.iter_mut().for_each(|link| link.sources_sent.clear());
         (self.sources.redactor, self.reports.info_stale) = (self.judge.redactor().clone(), true);
     }

@@ -9,15 +9,14 @@
 use std::borrow::Cow;
 
 use backtrail_model::Source;
-use backtrail_model::attribute::field;
 use backtrail_model::record::{Body, HEADER_LEN, Header, LOOSE_VISIT, Record, flag, kind};
 use backtrail_model::trail::began_inside;
-use backtrail_rules::credentials::may_have_secret;
 use backtrail_rules::{Judge, Redactor};
-use backtrail_span::{FIXED_LEN, Learner, Role, SlotRef, Template, tag};
+use backtrail_span::{FIXED_LEN, Learner, Template};
 use backtrail_wire::link::Piece;
 
 use super::Agent;
+use super::plain_spans::name_if_nothing_is_hidden;
 
 /// Longer values are decoded on the way in, which shows whether their span fits in a record.
 const LONGEST_COPIED: usize = 1 << 20;
@@ -76,28 +75,6 @@ pub fn span_of<'a>(templates: &Learner, body: Body<'a>) -> Option<Cow<'a, [u8]>>
     }
 }
 
-/// The name of a well-formed span whose template shows that the redactor hides none of its attributes. That takes no decoding.
-/// Links, lists and maps have keys that are not in the template.
-pub fn name_if_nothing_is_hidden<'a>(
-    template: &'a Template,
-    values: &'a [u8],
-    redactor: &Redactor,
-) -> Option<&'a [u8]> {
-    let may_have_secret_url = |slot: SlotRef<'_>| {
-        may_have_secret(slot.constant) || slot.has_rest && values.get(FIXED_LEN..).is_some_and(may_have_secret)
-    };
-    let is_shown = |slot: SlotRef<'_>| match slot.role {
-        Role::Attribute if redactor.searches(slot.key) && may_have_secret_url(slot) => false,
-        Role::Attribute => ![field::ARRAY, field::MAP].contains(&u32::from(slot.tag >> 3)) && !redactor.hides(slot.key),
-        Role::Plain if slot.in_event && slot.tag == tag::EVENT_NAME => !may_have_secret_url(slot),
-        Role::Plain if slot.in_event => slot.tag != tag::EVENT_ATTRIBUTE,
-        Role::Plain => ![tag::ATTRIBUTE, tag::EVENT, tag::LINK].contains(&slot.tag),
-        Role::Head | Role::EventStart | Role::EventTime | Role::EventEnd => true,
-    };
-    let head = template.slots().all(is_shown).then(|| template.head(values).ok())??;
-    (!redactor.has_secret_in_name(head.name) && !redactor.has_secret_in_name(head.status_message)).then_some(head.name)
-}
-
 /// Adds a record of the pool to a piece, as it may leave the host, and returns its [size](Piece::size). A span that
 /// redaction changes goes as OTLP, since its template may hold the secret. Returns `None` if the record cannot be read.
 #[inline]
@@ -108,18 +85,19 @@ pub fn append_outbound(
     piece: &mut Piece,
 ) -> Option<usize> {
     let start = piece.records.len();
-    let Body::Templated { template, values } = record.body else {
+    let Body::Templated { template: number, values } = record.body else {
         append_redacted(redactor, bytes, piece);
         if let Body::Begin { operation, .. } = record.body
             && !redactor.is_empty()
+            && let Cow::Owned(name) = judge.bare_name(operation, redactor)
         {
-            piece.originals.rename_begin(start, judge.bare_name(operation, redactor).into_owned());
+            piece.originals.rename_begin(start, name);
         }
         return Some(piece.records.len() - start);
     };
-    let template = templates.get(template).filter(|_| values.len() >= FIXED_LEN)?;
+    let template = templates.get(number).filter(|_| values.len() >= FIXED_LEN)?;
     let is_unchanged = redactor.is_empty()
-        || redactor.changes_only_by_key() && name_if_nothing_is_hidden(template, values, redactor).is_some();
+        || redactor.changes_only_by_key() && name_if_nothing_is_hidden(templates, number, values, redactor).is_some();
     if !is_unchanged {
         let mut unredacted = vec![0; HEADER_LEN];
         template.decode(values, &mut unredacted).ok()?;
@@ -159,9 +137,10 @@ fn append_redacted(redactor: &Redactor, record: &[u8], piece: &mut Piece) -> boo
 impl Agent {
     /// Returns whether the judge can do without the decoded span.
     pub(super) fn judge_by_name(&mut self, flags: u8, source: u32, template: u16, values: &[u8]) -> bool {
-        self.sources.get(source).zip(self.templates.get(template)).is_some_and(|(held, template)| {
-            self.judge
-                .span_by_name(flags, &held.source, |redactor| name_if_nothing_is_hidden(template, values, redactor))
+        self.sources.get(source).is_some_and(|held| {
+            self.judge.span_by_name(flags, &held.source, |redactor| {
+                name_if_nothing_is_hidden(&self.templates, template, values, redactor)
+            })
         })
     }
 

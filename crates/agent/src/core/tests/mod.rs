@@ -14,6 +14,7 @@ mod lost_entries;
 mod notes;
 mod offers;
 mod overload;
+mod plain_spans;
 mod pods;
 mod pool_search;
 mod push;

@@ -498,8 +498,8 @@ fn a_span_is_spared_its_search_only_if_that_would_change_nothing() {
         let number = (0..100).find_map(|_| learner.encode(&span, &mut values)).unwrap();
         for rule in ["other", "user.email", "*email", "user.*", "*l", "exception.*", "url.path", "url.full"] {
             let (redactor, mut out) = (backtrail_rules::Redactor::from(vec![rule.to_owned()]), Vec::new());
-            let name =
-                crate::core::templates::name_if_nothing_is_hidden(learner.get(number).unwrap(), &values, &redactor);
+            learner.forget_marks();
+            let name = crate::core::plain_spans::name_if_nothing_is_hidden(&learner, number, &values, &redactor);
             if name.is_some() && redactor.changes_only_by_key() {
                 let original = record(1, 1, 0, Body::Span(&span));
                 redactor.records(&original, &mut out);

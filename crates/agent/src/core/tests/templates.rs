@@ -109,6 +109,18 @@ fn contains(bytes: &[u8], text: &[u8]) -> bool {
 }
 
 #[test]
+fn a_template_that_has_left_the_host_is_judged_anew_by_new_rules() {
+    let mut rig = Rig::new(1 << 20);
+    record_queries(&mut rig, 1..100, 1);
+    assert!(rig.pull(0, 99) == (query(99, 1), false));
+    rig.agent.set_rules(Rules::parse("redact = [\"card\"]").unwrap());
+    rig.sent.clear();
+    rig.ask(0, 98, Class::Error);
+    assert!(contains(&postcard::to_stdvec(&rig.sent).unwrap(), b"[redacted]"));
+    assert!(rig.pieces().iter().all(|piece| piece.templates.is_empty()), "the template has left");
+}
+
+#[test]
 fn a_secret_in_a_template_is_hidden_by_rules_that_come_later() {
     let mut rig = Rig::new(1 << 20);
     record_queries(&mut rig, 1..100, 1);
