@@ -40,10 +40,10 @@ These are µs a visit, with 0.7.0 and this change side by side on two busy cores
 | The same, all flagged | 61.6, 64.4, 68.7 | 32.8, 33.6, 37.0 | 0.53, 0.52, 0.54 |
 | Stock SDK, quiet | 19.3, 19.0, 16.8 | 11.4, 11.1, 10.2 | 0.59, 0.58, 0.61 |
 | The lab's spans, no rules file, all flagged | 35.6, 33.2, 32.2 | 25.1, 23.9, 23.2 | 0.71, 0.72, 0.72 |
-| The lab's `storm` on 12 hosts, in cores, before the table's last change | 0.26, 0.26, 0.28 | 0.23, 0.22, 0.23 | 0.88, 0.85, 0.82 |
+| The lab's `storm` on 12 hosts, in cores, by an earlier build | 0.26, 0.26, 0.28 | 0.23, 0.22, 0.23 | 0.88, 0.85, 0.82 |
 
 **The storm misses its aim of 0.55.** Its profile is flat: the kernel takes 13%, the allocator 7%, copying 5%, and no function of ours over 3.2%. The lab's own polling of the agents' HTTP is about 4%, without its share of the kernel's.
-The third storm failed its gate on the p99 wait, with 7.5 s against 6.9. It shared two cores with another whole cluster, and the machine's load was over 130. No storm ran on 200 hosts.
+The third storm failed its gate on the p99 wait, with 7.5 s against 6.9. It shared two cores with another whole cluster, and the machine's load was over 130. No storm ran on 200 hosts. Its build lacked the last change above, and still had the rates' short scan that was taken back.
 
 What is left to try, in the order of the profiles:
 
