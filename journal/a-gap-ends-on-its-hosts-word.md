@@ -56,7 +56,7 @@ In `--data-dir`, a missing file read as "no earlier pool". It now reads as unkno
 
 ## Not done
 
-[Stays](stays.md) have since ended what remains above, and the hung visit.
+[Stays](stays.md) have since ended what remains above, and the hung visit, and there is now [one watcher](one-watcher.md). The simulator has the first five histories. Each of those tests fails when its fix is taken out. It has no lineage file, and no operator who removes a dead entry.
 
 **The simulator has no scripted case of these histories.** One was written for the join while the store is down, and was dropped. The oracle excuses a host that the store never had, and the simulated store applies what a dead coordinator had queued, so the case showed nothing.
 A second `StopStore` that begins after the coordinators' death should discard those requests.

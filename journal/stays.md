@@ -16,7 +16,7 @@ The store has one cursor for each host: the time from which it was in the roster
 | The store numbers every stay, and a host's answer counts only under its committed number | Not built. It would replace the merging of epochs in `roster.rs`, which none of the four histories is about. It would mend none of them either, since the store never hears of the stay. And no new pool could vouch while the fleet's group has no leader. |
 | Keepers wait for the store after a goodbye, and nothing else changes | Rejected. The host would be silent in every trace until an operator removed it. |
 | A coordinator adopts what keepers tell it, as before, and they keep it on disk | Rejected. A keeper that was off for an hour would bring back a host that has since left, because the roster names a departed host for only ten minutes. The store remembers it for a week, so the store decides. |
-| Give every seal of the time the gap at once, and judge each again when the host answers | Rejected for a host that is heard. A cut of 80 s in a storm is 4 million revisits, and each request that is older than the host's pool would keep a `joined` gap. Asking costs 4 bytes a seal. |
+| Give every seal of the time the gap at once, and judge each again when the host answers | Rejected for a host that is heard. A cut of 80 s in a storm is 4 million revisits, and each request that is older than the host's pool would keep a `joined` gap. Asking costs 5 bytes a seal. |
 | The heir alone meets every late stay | Rejected. After an ordinary outage every coordinator has heard the newcomer from its start, and only each knows that of itself. |
 | Date a stay by a wall clock | Rejected. The simulator's hosts are five minutes apart. Dates travel on boot clocks, and a wall clock only bridges a keeper's reboot. |
 

@@ -16,6 +16,8 @@
 //! | anything | "no more" from every host | an answer that vouches for the request's whole life, or closed edges where all calls are declared direct |
 //! | a host with a stock SDK | the same | declared routes that avoid it, if nothing else is owed |
 //!
+//! After the seal, a [`Cursor`] decides when a host has kept the watch for late work.
+//!
 //! The crate has no clock, timer, queue or link. It does not know why an obligation is open, or how long to wait.
 
 mod closing;
@@ -27,6 +29,7 @@ mod roll_call;
 mod search;
 mod shape;
 mod sorted;
+mod watch;
 
 pub use backtrail_model::time::Instant;
 pub use closing::Closing;
@@ -36,3 +39,4 @@ pub use lead::Lead;
 pub use obligation::Obligation;
 pub use roll_call::{Answer, RollCall, Since};
 pub use search::{MOST_LISTED, Search};
+pub use watch::{Cursor, Look, LookKind, Told, Vouched, Word};

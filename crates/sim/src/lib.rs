@@ -16,6 +16,8 @@ mod network;
 mod oracle;
 #[cfg(test)]
 mod overload_tests;
+#[cfg(test)]
+mod own_word_tests;
 mod recording;
 mod scenario;
 mod staging;

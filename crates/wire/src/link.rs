@@ -378,7 +378,7 @@ pub struct RollAnswer {
     pub has_kept_watches: bool,
     /// The same, apart from the rounds that it declined with a `watch_ms` of zero. Only those need a last look.
     pub has_kept_accepted_watches: bool,
-    /// It has declined no round since. Given only for a round that is [inherited](RollCall::INHERITED), since an heir does not
+    /// It has declined no round and overlooked no record since. Given only for a round that is [inherited](RollCall::INHERITED), since an heir does not
     /// know which of the dead's rounds were declined.
     pub declined_at_ms: Option<u64>,
     /// Most of its room for pins is taken, or it is about to leave, so no trace should keep one only to wait.
@@ -387,7 +387,7 @@ pub struct RollAnswer {
     pub is_crowded: bool,
     /// When a consumer's span last came without some of its links, whose messages then got no receipt.
     pub dropped_links_at_ms: Option<u64>,
-    /// Given only for a round that is [inherited](RollCall::INHERITED).
+    /// Given only for a round that is [inherited](RollCall::INHERITED), and asks about all time.
     pub cursors: Vec<Cursor>,
     /// When the oldest late work came that the host has yet to see stored. It would be lost with the pool, even after its watch.
     #[serde(default, with = "backtrail_model::version::Since::<11>")]

@@ -48,7 +48,7 @@ impl Agent {
         if call.round < RollCall::INHERITED {
             answer.alerts = std::mem::take(&mut self.links[link].alerts).into_iter().collect();
         } else {
-            answer.declined_at_ms = self.declined_ms;
+            answer.declined_at_ms = self.declined_ms.max(self.overlooked_ms);
         }
         self.take_pace(link, call);
         answer.has_kept_accepted_watches = self.has_kept_accepted_watches();
@@ -61,7 +61,8 @@ impl Agent {
             self.cursors.push(cursor);
             self.cursors.drain(..self.cursors.len().saturating_sub(MOST_CURSORS));
         }
-        let cursors = if call.round >= RollCall::INHERITED { self.cursors.clone() } else { Vec::new() };
+        let cursors =
+            if call.round >= RollCall::INHERITED && call.since_ms == 0 { self.cursors.clone() } else { Vec::new() };
         let (losses, is_short_of_pins) = (self.losses(), self.is_in_a_hurry || !self.pins.has_room_to_wait());
         let answer = RollAnswer { losses, watch_ms, has_kept_watches, is_short_of_pins, cursors, ..answer };
         let answer = RollAnswer {

@@ -111,6 +111,7 @@ impl Coordinator {
                     true if answer.round >= Latecomers::FIRST_ROUND => {
                         self.latecomers.take_answer(&fleet[host], &answer, &mut rounds.rulings, *now)
                     }
+                    true if rounds.take_look(fleet, host, &answer, *now) => {}
                     true => self.inherited.take_answer(fleet, &mut rounds.rulings, host, &answer, *now),
                     false => rounds.take_answer(fleet, host, &mut answer, *now),
                 }
@@ -154,7 +155,8 @@ impl Coordinator {
             ToCoordinator::Goodbye(goodbye) => {
                 self.report.goodbyes.push((fleet[host].id, fleet[host].info.epoch, goodbye.status_sequence));
                 fleet.depart(host, goodbye, *now);
-                let own = rounds.review_duty(&mut fleet[host]).then_some(settings.sealer);
+                self.inherited.review_duty(&fleet[host], &mut rounds.rulings, *now);
+                let own = rounds.review_duty(&mut fleet[host], *now).then_some(settings.sealer);
                 let sealers = own.into_iter().chain(self.inherited.finished_sealers()).collect();
                 self.report.settled_goodbyes.extend(fleet[host].settled_goodbye(sealers));
                 rounds.catch_up(fleet, host, *now);

@@ -115,7 +115,7 @@ impl Coordinator {
             weight: 0,
             crowding: Crowding::default(),
             absences: Absences::default(),
-            inherited: Inherited::default(),
+            inherited: Inherited::new(),
             entries: EntryTracker::default(),
             unanswered: Vec::new(),
             report: Report::default(),

@@ -147,7 +147,7 @@ impl Report {
             tier: tier.clone(),
             thresholds: thresholds(),
             lessons_read: self.lessons_read,
-            awaited_since_unix_ms: common.rounds.awaited_hosts(fleet).map(dated).collect(),
+            awaited_since_unix_ms: common.rounds.awaited_hosts(fleet, common.now).map(dated).collect(),
             succeeded_id: self.succeeded_id,
             watched_rounds: common.rounds.watched(),
         };

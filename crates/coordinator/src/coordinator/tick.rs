@@ -127,9 +127,16 @@ impl Coordinator {
         // Hosts forget in a few minutes, after which nothing can lift the gap. So an overload only slows these revisits.
         let (export_room, due_by) = if is_overloaded { (most.div_ceil(4), *now - DELIVERY) } else { (most, *now) };
         let export_room = if self.is_draining { 0 } else { export_room };
-        let lossy =
-            rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..)).chain(self.latecomers.doubted.drain(..));
-        lossy.for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
+        let lossy = [
+            &mut rounds.evicted,
+            &mut rounds.watcher.doubted,
+            &mut self.inherited.watcher.doubted,
+            &mut self.latecomers.doubted,
+        ];
+        lossy
+            .into_iter()
+            .flat_map(|traces| traces.drain(..))
+            .for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
         // Those that have only just fallen due can still be in time, so no backlog or overload keeps them from half of the room.
         let mut due = Vec::from_iter(self.absences.take_exported(*now - SILENCE..*now, export_room / 2));
         let room = if has_room && !rounds.rulings.holds_lifts { most } else { due.len() };

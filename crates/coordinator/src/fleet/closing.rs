@@ -62,11 +62,6 @@ impl Alerts {
 }
 
 impl Rounds {
-    /// A round and those that close it. A seal is filed under its closing round, though its watch is the first one's.
-    pub(super) fn with_closing_rounds(&self, named: u64) -> Vec<u64> {
-        [named].iter().chain(self.get(named).into_iter().flat_map(|round| &round.closed_by)).copied().collect()
-    }
-
     /// How the standing traces of a round are put to a host that is sent it for the first time.
     pub(super) fn standing_for(&self, host: &Host, number: u64, now: Instant) -> Standing {
         // A hit in the round that named a trace may have come after its seal, so only an answer to the fingerprints lifts a gap.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use backtrail_model::{Epoch, HostId, HostInfo, RosterEntry, Text};
-use backtrail_proof::Answer;
+use backtrail_proof::{Answer, Vouched};
 use backtrail_wire::link::{Goodbye, Lineage, Losses, OFFER_WINDOW, RollAnswer, ToAgent};
 use backtrail_wire::repeats::Abridger;
 use backtrail_wire::store::SettledGoodbye;
@@ -12,10 +12,10 @@ use super::PROMPT;
 use super::clock::RemoteClock;
 use super::closing::{Alerts, Standing};
 use super::inherited::Replay;
-use super::looks::Watching;
 use super::narrowing::Scope;
-use super::unkept::Duty;
+use super::watching::Watching;
 use crate::ids::LinkId;
+use crate::rulings::Lost;
 use crate::time::{DEADLINE, DELIVERY, Instant, LONG_AGO, Micros, NEVER, SILENCE, STALL, millis};
 
 /// How long a stock SDK stays in doubt after a shutdown's goodbye. Nothing shows that it has exited, and an idle one may serve
@@ -57,7 +57,7 @@ pub(crate) struct SentRound {
     pub number: u64,
     pub bytes: usize,
     pub at: Instant,
-    /// Where the pool has answered the round before: the time from which it is asked again.
+    /// Where the pool has answered the round before, and has [noted](super::narrowing) some of its traces since: from when.
     pub look_since: Option<Instant>,
     pub standing: Standing,
     pub scope: Scope,
@@ -201,6 +201,9 @@ pub(crate) struct Host {
     /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.
     pub(super) rounds_unsent: BTreeSet<u64>,
     pub(super) watching: Watching,
+    pub(super) vouched: Vouched,
+    /// It rises whenever the host is known to have been back, so that a watcher judges each departure.
+    pub(super) term: u32,
     /// An earlier pool had a stock SDK, and this one has yet to show that it knows.
     pub(super) is_owed_exporters: bool,
     /// Its pool has itself said that it has a stock SDK.
@@ -267,7 +270,7 @@ impl Host {
     /// The store's roster is the newer word.
     pub(super) fn take_back_departure(&mut self) {
         (self.departure, self.linked_epoch, self.is_registered) = (None, None, true);
-        self.watching.duty = Duty::Present;
+        self.term += 1;
     }
 
     pub(crate) fn has_lost(&self, epoch_tag: u32) -> bool {
@@ -389,6 +392,19 @@ impl Host {
             .as_ref()
             .and_then(|left| Some(self.clock.latest(left.farewell.as_ref()?.losses.dropped_at_ms?, left.at).instant()));
         self.pool_lost_at(now).max(self.dropped_at).max(told_at_goodbye).max(self.vanished_at())
+    }
+
+    /// Its latest loss of each sort that a watch must heed, with a time that it is no later than.
+    pub(super) fn losses(&self, now: Instant) -> impl Iterator<Item = (Lost, Instant)> + use<> {
+        let farewell = self.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
+        let dropped_at = farewell.and_then(|it| it.losses.dropped_at_ms).map(|at_ms| self.clock.latest(at_ms, now));
+        // Until the host's clock is measured, a pool of any age seems new.
+        let crashed_at = self.crashed_at(now).filter(|_| self.clock.is_measured());
+        let left_at = self.departure.as_ref().map_or(NEVER, |departure| departure.at);
+        let lost =
+            self.vanished_at().map_or((Lost::Pool, crashed_at.map(|at| at.min(left_at))), |at| (Lost::Host, Some(at)));
+        let dropped = (Lost::Dropped, dropped_at.map(|at| at.instant()).max(self.dropped_at));
+        [lost, dropped].into_iter().filter_map(|(lost, at)| Some((lost, at?)))
     }
 
     /// An early bound on when it first had a pool, if that is the present one and its clock is known.

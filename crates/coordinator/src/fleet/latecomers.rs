@@ -17,7 +17,7 @@ use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
 use backtrail_wire::stays::{IN_TIME_MS, LateStay};
 use backtrail_wire::store::{StoreRequest, Succession, Watched};
 
-use super::inherited::{losses, watch_began_unix_ms};
+use super::inherited::watch_began_unix_ms;
 use super::{Fleet, Host, RemoteClock, StoreStep};
 use crate::rulings::{Batch, Loss, Lost, Rulings};
 use crate::time::{DEADLINE, DELIVERY, HORIZON, Instant, LONG_AGO, Micros, WATCH, millis};
@@ -152,8 +152,8 @@ impl Fleet {
 }
 
 impl Latecomers {
-    /// Its calls are numbered from here, well above those of [the heir](super::inherited).
-    pub(crate) const FIRST_ROUND: u64 = RollCall::INHERITED + (1 << 40);
+    /// Its calls are numbered from here, well above those of the heir and the watchers.
+    pub(crate) const FIRST_ROUND: u64 = RollCall::INHERITED + (3 << 40);
 
     pub(crate) fn new(sealer: u64) -> Self {
         Self { sealer, ..Self::default() }
@@ -344,7 +344,7 @@ impl Latecomers {
         rulings.note_held(&held);
         self.doubted.extend(held);
         let forgot_at = answer.losses.forgot_at_ms.map_or(LONG_AGO, |at_ms| host.clock.latest(at_ms, now).instant());
-        for (lost, at) in losses(host, now).chain([(Lost::Forgotten, forgot_at)]) {
+        for (lost, at) in host.losses(now).chain([(Lost::Forgotten, forgot_at)]) {
             // A trigger may come a horizon after its request began.
             let is_hit = |seal: &&Seal| at >= debt.unknown.start.max(seal.watched.start - HORIZON - DEADLINE);
             debt.doubt(asked.iter().copied().filter(is_hit), (lost, at), rulings, &mut self.doubted);

@@ -155,11 +155,7 @@ impl Links {
         let host = &mut fleet[index];
         host.down_since = host.quiet_since().unwrap_or(now);
         let link = host.link.take().expect("a listed link is its host's");
-        for sent in &link.rounds {
-            let unsent =
-                if sent.look_since.is_some() { &mut host.watching.looks_unsent } else { &mut host.rounds_unsent };
-            unsent.insert(sent.number);
-        }
+        host.rounds_unsent.extend(link.rounds.iter().filter(|it| it.look_since.is_none()).map(|sent| sent.number));
         fleet.note_link(index);
     }
 

@@ -8,7 +8,6 @@ mod host;
 mod inherited;
 mod latecomers;
 mod links;
-mod looks;
 mod lost_entries;
 mod narrowing;
 mod newcomers;
@@ -21,7 +20,8 @@ mod running;
 mod services;
 mod store_step;
 mod uncounted;
-mod unkept;
+mod watcher;
+mod watching;
 
 use backtrail_model::conceal::without_port;
 use backtrail_model::tier::FULL_WEIGHT;

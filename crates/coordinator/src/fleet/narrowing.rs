@@ -3,7 +3,7 @@
 //! | when a host | then |
 //! | --- | --- |
 //! | notes such a trace before it answers the round | The trace is a hit in that answer. |
-//! | notes one later | The note stands for the host's [alert](super::closing), and the host gets a [look](super::looks) at that trace alone, which pins it. |
+//! | notes one later | The note stands for the host's [alert](super::closing), and the host gets a [look](super::watcher) at that trace alone, which pins it. |
 //! | has a new link | It notes again what has come since its last answer. |
 //! | has forgotten records before it could note or pin them, or has left unheard | A [ruling](crate::rulings) gives those rounds its doubt. |
 //! | has a stock SDK, whose spans may come after the watch | It gets rounds whole, and a look at those that were narrowed. |
@@ -18,10 +18,12 @@ use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
 use backtrail_wire::notes::{Notes, Wanted};
 
 use super::host::SentRound;
+use super::watcher::Turn;
+use super::watching::OwnRounds;
 use super::{Fleet, Host, Rounds};
 use crate::ids::HostIndex;
 use crate::notes::KEPT;
-use crate::rulings::{Loss, Lost};
+use crate::rulings::Lost;
 use crate::settings::Settings;
 use crate::time::{DELIVERY, Instant, LONG_AGO, WATCH};
 
@@ -68,6 +70,10 @@ impl Proxy {
         self.matched.keys().copied()
     }
 
+    pub(super) fn has_matched(&self, number: u64) -> bool {
+        self.matched.contains_key(&number)
+    }
+
     pub(super) fn forget_before(&mut self, number: u64) {
         self.matched = self.matched.split_off(&number);
     }
@@ -101,8 +107,7 @@ impl Rounds {
         let is_newly_stock =
             |host: &Host| host.info.uncounted && !host.watching.proxy.is_handed_back && host.noted_until().is_some();
         for index in Vec::from_iter(fleet.iter().filter(|(_, host)| is_newly_stock(host)).map(|(index, _)| index)) {
-            self.hand_back_watches(&mut fleet[index]);
-            self.catch_up(fleet, index, now);
+            self.hand_back_watches(&mut fleet[index], now);
         }
     }
 
@@ -176,27 +181,28 @@ impl Rounds {
         {
             round.tally.iter_mut().for_each(|tally| tally.hear_of_forgetting(host.id, forgot_at));
         }
-        self.doubt_narrowed(host, Lost::Forgotten, forgot_at);
+        self.doubt_narrowed(host, Lost::Forgotten, forgot_at, now);
     }
 
     /// Gives the host's doubt to each narrowed round whose watch it has not answered for.
-    pub(super) fn doubt_narrowed(&mut self, host: &Host, lost: Lost, at: Instant) {
+    pub(super) fn doubt_narrowed(&mut self, host: &Host, lost: Lost, at: Instant, now: Instant) {
         let Some(noted_until) = host.noted_until() else { return };
-        let named =
-            self.first_asked_after(noted_until - WATCH)..self.first_asked_after(host.watching.proxy.narrowed_at);
-        let numbers = std::collections::BTreeSet::from_iter(named.flat_map(|number| self.with_closing_rounds(number)));
-        self.doubt(numbers, host.id, &Loss { host: host.info.name.clone(), lost, at });
+        let watcher = &mut self.watcher;
+        let from = watcher.first_watched_at(noted_until).max(watcher.next_of(host));
+        let places = watcher.with_closing(from..watcher.first_begun_after(host.watching.proxy.narrowed_at));
+        watcher.doubt(places, host, (lost, at), &mut Turn::new(&OwnRounds::default(), &mut self.rulings, now));
     }
 
     /// Sends the host a look at the traces that it has noted since each round that it has answered.
-    pub(super) fn look_at_matches(&self, fleet: &mut Fleet, index: HostIndex, now: Instant) {
+    pub(super) fn look_at_matches(&mut self, fleet: &mut Fleet, index: HostIndex, now: Instant) {
         let host = &fleet[index];
         for number in Vec::from_iter(host.watching.proxy.rounds().filter(|&number| !host.is_being_asked(number))) {
             let Host { watching, link: Some(link), .. } = &mut fleet[index] else { return };
             let Some((sheet, matched)) = self.notebook.sheet(number).zip(watching.proxy.matched.get_mut(&number))
             else {
                 watching.proxy.matched.remove(&number);
-                watching.looks_unsent.insert(number);
+                let places = Vec::from_iter(self.watch_of(number));
+                self.watcher.distrust(&fleet[index], places, now);
                 continue;
             };
             matched.places.sort_unstable();
@@ -227,9 +233,8 @@ impl Rounds {
             }
             Scope::Matched(count) => {
                 let Some(Matched { places, .. }) = matched.get_mut(&sent.number) else { return false };
-                let unasked = self.get(sent.number).map_or(0, |round| round.unasked.len() as u32);
                 let asked = Vec::from_iter(places.drain(..count.min(places.len())));
-                positions.for_each(|it| *it = asked.get(*it as usize).map_or(u32::MAX, |place| unasked + place));
+                positions.for_each(|it| *it = asked.get(*it as usize).copied().unwrap_or(u32::MAX));
                 matched.retain(|_, it| !it.places.is_empty());
             }
         }
@@ -237,9 +242,11 @@ impl Rounds {
     }
 
     /// Has a host that now has a stock SDK keep its own watches.
-    fn hand_back_watches(&self, Host { watching, .. }: &mut Host) {
-        let narrowed = self.watched_from..self.first_asked_after(watching.proxy.narrowed_at);
-        watching.looks_unsent.extend(narrowed.filter(|&number| self.notebook.sheet(number).is_some()));
-        watching.proxy.is_handed_back = true;
+    fn hand_back_watches(&mut self, host: &mut Host, now: Instant) {
+        let narrowed = self.watched_from..self.first_asked_after(host.watching.proxy.narrowed_at);
+        let narrowed = narrowed.filter(|&number| self.notebook.sheet(number).is_some());
+        let places = narrowed.filter_map(|number| self.watch_of(number)).collect();
+        self.watcher.distrust(host, places, now);
+        host.watching.proxy.is_handed_back = true;
     }
 }

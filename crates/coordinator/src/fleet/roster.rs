@@ -5,7 +5,6 @@ use backtrail_wire::link::{Goodbye, Hello, ToAgent, UNNAMED_EXPORTERS};
 use foldhash::HashSet;
 
 use super::clock::RemoteClock;
-use super::unkept::Duty;
 use super::{Departure, Fleet, Host};
 use crate::ids::HostIndex;
 use crate::time::{HORIZON, Instant, LONG_AGO, Micros, NEVER, SILENCE, millis};
@@ -34,9 +33,6 @@ impl Fleet {
                 });
                 let info = HostInfo { name: name.clone(), ..HostInfo::default() };
                 self[index] = Host { id, info, down_since: now, admitted_at: now, ..Host::default() };
-                // It may be one of the many that were expected.
-                let owed = self.get(HostId::of(RosterEntry::OTHERS)).map(|others| others.watching.looks_unsent.clone());
-                self[index].watching.looks_unsent = owed.unwrap_or_default();
                 self.by_id.insert(id, index);
                 Ok(index)
             }
@@ -193,8 +189,7 @@ impl Fleet {
             if ![stored_epoch, Epoch::default()].contains(&host.info.epoch) {
                 let follows_known_departure =
                     host.departure.is_some() && entry.lost_epochs.last() == Some(&host.info.epoch);
-                (host.abrupt_epoch, host.watching.duty) =
-                    ((!follows_known_departure).then_some(stored_epoch), Duty::Present);
+                (host.abrupt_epoch, host.term) = ((!follows_known_departure).then_some(stored_epoch), host.term + 1);
             }
             // For a moment, the roster may be older than the goodbye.
             let stays = entry.departed || (has_said_goodbye && !is_replaced && now - host.down_since < REDIAL);

@@ -1,8 +1,8 @@
 //! The log of roll calls. Each round puts a batch of traces to every host, and each host has a cursor in the log.
 //!
-//! The log is also the watch for late work. A host that was away gets the rounds that it missed, and a new pool gets
-//! those of the last horizon, newest first. Each then pins what it holds of them, and watches the rest. One that
-//! cannot gets [looks](super::looks). If this coordinator dies, [another](super::inherited) does the same from the store.
+//! The log also tells hosts what to watch for late work. A host that was away gets the rounds that it missed, and a new pool gets
+//! those of the last horizon, newest first. Each then pins what it holds of them, and watches the rest. A
+//! [watcher](super::watcher) sees to it that each does.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
@@ -16,13 +16,12 @@ use backtrail_wire::link::{Cursor, HOLD_MS, Pace, RollAnswer, RollCall, ToAgent}
 
 use super::closing::{Alert, Standing};
 use super::host::SentRound;
-use super::narrowing::Scope;
 use super::repeats::RecentRounds;
-use super::unkept::TIME_TO_ANSWER;
+use super::watcher::{Filing, TIME_TO_VOUCH, Watch, Watcher};
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
 use crate::notes::{Candidate, Notebook};
-use crate::rulings::{Batch, Lost, Rulings};
+use crate::rulings::{Batch, Rulings};
 use crate::settings::Settings;
 use crate::snapshot::{Cow, Private};
 use crate::time::{DELIVERY, HORIZON, Instant, LONGEST_ROUND_INTERVAL, Micros, WATCH, halved_to, millis, next_beat};
@@ -37,7 +36,7 @@ const MOST_BYTES_UNANSWERED: usize = 1 << 20;
 /// What a round counts for besides its fingerprints: about an agent's work to answer an empty one.
 pub(super) const ROUND_BYTES: usize = 4 << 10;
 /// Five minutes, the time for which a silent host's rounds are kept, of a third of a storm.
-const MOST_LOGGED_BYTES: usize = 300 * 25_000 * (Fingerprint::BYTES + size_of::<Option<TraceId>>());
+const MOST_LOGGED_BYTES: usize = 300 * 25_000 * (2 * Fingerprint::BYTES + 2 * size_of::<TraceId>() + 1);
 
 /// A trace for the next round. With a ticket it is asked about, and without one it is only held.
 #[derive(Clone, Copy, Debug)]
@@ -81,21 +80,15 @@ pub(crate) struct Hit {
 #[derive(Clone, Debug)]
 pub(crate) struct Round {
     pub asked_at: Instant,
-    /// When the watch of its first trace began. That is earlier only if it has traces that it does not ask about.
-    pub(super) watched_since: Instant,
     call: RollCall,
     /// Those of the traces asked about, in order, until no seal can be waiting for the round.
     tickets: Vec<Ticket>,
-    /// In the same order, and then those that are only watched, for as long as the round is kept.
-    pub(super) traces: Vec<Option<TraceId>>,
-    /// The fingerprints of those that are only watched. A look asks about them too, before the rest.
-    pub(super) unasked: Fingerprints,
+    /// In the same order, for as long as the round is kept.
+    traces: Vec<Option<TraceId>>,
     /// For each standing trace, the round that named it. Kept as long as the tickets.
     named_in: Vec<u64>,
     /// From the first of those rounds to the last.
     pub(super) stands_on: Option<RangeInclusive<u64>>,
-    /// The later rounds in which its traces have stood.
-    pub(super) closed_by: Vec<u64>,
     /// Kept as long as the tickets. A round that was called without the roster has none.
     pub tally: Option<Box<Tally>>,
     /// Every host has answered, or is not worth waiting for.
@@ -119,12 +112,7 @@ impl Round {
     }
 
     pub(super) fn fingerprint_bytes(&self) -> usize {
-        self.call.asked.iter().chain(&self.call.held).chain([&self.unasked]).map(Fingerprints::size).sum()
-    }
-
-    /// In the order of the tickets. Each is sorted.
-    fn batches(&self) -> impl Iterator<Item = &Fingerprints> {
-        self.call.asked.iter().chain(&self.call.standing)
+        self.call.asked.iter().chain(&self.call.held).map(Fingerprints::size).sum()
     }
 
     fn standing_bytes(&self) -> usize {
@@ -143,26 +131,11 @@ impl Round {
         places.filter(is_news).map(move |place| (asked + place) as u32)
     }
 
-    /// Each trace whose watch the round keeps.
-    pub(super) fn watched(&self) -> impl Iterator<Item = (Fingerprint, TraceId)> {
-        let batches = self.batches().chain([&self.unasked]);
-        let all = batches.flat_map(Fingerprints::to_vec).zip(&self.traces);
-        all.filter_map(|(fingerprint, &trace)| Some((fingerprint, trace?)))
-    }
-
-    /// Turns a place in a first call, or in a look, into one among the tickets and traces.
-    fn place(&self, place: u32, is_look: bool) -> usize {
-        let unasked = if is_look { self.unasked.len() } else { 0 };
-        (place as usize).checked_sub(unasked).unwrap_or(self.traces.len() - unasked + place as usize)
-    }
-
     fn bytes(&self) -> usize {
-        self.fingerprint_bytes() + self.standing_bytes() + size_of_val(&self.traces[..])
+        let watched = self.traces.len() * (Fingerprint::BYTES + size_of::<TraceId>());
+        self.fingerprint_bytes() + self.standing_bytes() + size_of_val(&self.traces[..]) + watched
     }
 }
-
-/// When the first of the traces that the next round only watches was sealed, those traces, and their fingerprints.
-type Unasked = (Instant, Vec<TraceId>, Vec<Fingerprint>);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Rounds {
@@ -177,9 +150,7 @@ pub(crate) struct Rounds {
     unsettled_from: u64,
     /// The watch of the rounds before this number has ended.
     pub(super) watched_from: u64,
-    /// Each host has answered for the watch of the rounds before this number, or has had its gap.
-    pub(super) awaited_from: u64,
-    pub(super) next_look_at: Instant,
+    pub watcher: Private<Watcher>,
     pub(super) pace: Option<Pace>,
     pub rulings: Private<Rulings>,
     pub notebook: Private<Notebook>,
@@ -187,7 +158,8 @@ pub(crate) struct Rounds {
     pub(super) is_following: bool,
     recent: Private<RecentRounds>,
     filling: Private<Vec<Entrant>>,
-    unasked: Private<Option<Unasked>>,
+    /// The traces that the next round only watches. It begins when the first of them was sealed.
+    unasked: Private<Option<Watch>>,
     next_at: Instant,
     /// Hosts that hold a trace of a round, for the caller to take.
     pub hits: Vec<Hit>,
@@ -197,7 +169,8 @@ pub(crate) struct Rounds {
 
 impl Rounds {
     pub(crate) fn new(&Settings { sealer, .. }: &Settings) -> Self {
-        Self { sealer, rulings: Rulings::new(sealer).into(), ..Self::default() }
+        let watcher = Watcher::new(RollCall::INHERITED + (1 << 40)).into();
+        Self { sealer, watcher, rulings: Rulings::new(sealer).into(), ..Self::default() }
     }
 
     /// The next decree for the store, if one is due.
@@ -218,10 +191,13 @@ impl Rounds {
     }
 
     pub(crate) fn watch(&mut self, trace: TraceId, fingerprint: Fingerprint, sealed_at: Instant) {
-        let (since, traces, fingerprints) = self.unasked.get_or_insert((sealed_at, Vec::new(), Vec::new()));
-        *since = sealed_at.min(*since);
-        traces.push(trace);
-        fingerprints.push(fingerprint);
+        let watch = self.unasked_watch(sealed_at);
+        watch.during.start = sealed_at.min(watch.during.start);
+        watch.add(trace, fingerprint, Class::Slow);
+    }
+
+    fn unasked_watch(&mut self, since: Instant) -> &mut Watch {
+        self.unasked.get_or_insert(Watch { during: since..since, ..Watch::default() })
     }
 
     /// `None` if it is still being filled, or has been forgotten.
@@ -237,10 +213,6 @@ impl Rounds {
         self.first + self.log.partition_point(|round| round.asked_at <= time) as u64
     }
 
-    pub(super) fn first_watched_after(&self, time: Instant) -> u64 {
-        self.first + self.log.iter().rposition(|round| round.watched_since <= time).map_or(0, |last| last as u64 + 1)
-    }
-
     pub(crate) fn interval(fleet: &Fleet) -> Micros {
         halved_to(INTERVALS.1, Micros(fleet.len() as i64 * 100).max(INTERVALS.0)).max(fleet.flush_interval)
     }
@@ -248,7 +220,7 @@ impl Rounds {
     /// Starts the next round if it is due, and adds the traces of rounds that have settled to `woken`.
     pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Instant, woken: &mut Vec<Ticket>) {
         let is_due = now >= std::mem::replace(&mut self.next_at, next_beat(now, Self::interval(fleet)));
-        let has_waited = self.unasked.as_ref().is_some_and(|(since, ..)| now - *since >= EMPTY_ROUND_INTERVAL);
+        let has_waited = self.unasked.as_ref().is_some_and(|watch| now - watch.during.start >= EMPTY_ROUND_INTERVAL);
         if is_due && (has_waited || !self.filling.is_empty()) {
             self.start(fleet, now);
         }
@@ -261,7 +233,14 @@ impl Rounds {
         let (mut standing, mut named_in): ([Vec<_>; Class::ALL.len()], Vec<u64>) = Default::default();
         self.filling.sort_unstable_by_key(|it| (it.standing.is_some(), it.rank.class(), it.fingerprint));
         self.notebook.narrow(number, &Vec::from_iter(self.filling.iter().filter_map(Entrant::candidate)), now);
+        let (sealer, during) = (self.sealer, now..now + WATCH);
+        let mut watch = Watch { sealer, round: number, during, filing: Filing::Batch(number), ..Watch::default() };
         for Entrant { fingerprint, rank, ticket, watched, standing: named, .. } in self.filling.drain(..) {
+            match (ticket.and(watched), named) {
+                (Some(trace), None) => watch.add(trace, fingerprint, rank.class()),
+                (Some(trace), Some(_)) => watch.standing.push(trace),
+                (None, _) => {}
+            }
             let batch = match (ticket, named) {
                 (Some(_), None) => &mut asked[rank.class() as usize],
                 (Some(_), Some(_)) => &mut standing[rank.class() as usize],
@@ -272,8 +251,16 @@ impl Rounds {
             tickets.extend(ticket);
             traces.extend(ticket.map(|_| watched));
         }
-        let (watched_since, only_watched, unasked) = self.unasked.take().unwrap_or((now, Vec::new(), Vec::new()));
-        traces.extend(only_watched.into_iter().map(Some));
+        if let Some(unasked) = self.unasked.take().filter(|unasked| unasked.traces().next().is_some()) {
+            self.watcher.push(Watch { sealer, round: number, during: unasked.during.start..now + WATCH, ..unasked });
+        }
+        if !tickets.is_empty() {
+            let place = self.watcher.push(watch);
+            for named in Vec::from_iter(BTreeSet::from_iter(&named_in).into_iter().filter_map(|&it| self.watch_of(it)))
+            {
+                self.watcher.get_mut(named).into_iter().for_each(|named| named.closed_by.push(place));
+            }
+        }
         traces.shrink_to_fit();
         let has_tally = fleet.has_roster() && !tickets.is_empty();
         let tally = has_tally.then(|| Box::new(Tally::new(now, fleet.iter().map(|(_, host)| host.id))));
@@ -287,17 +274,11 @@ impl Rounds {
         };
         let asked = self.notebook.sheet(number).map_or(&call.asked, |sheet| &sheet.broad).clone();
         self.recent.add(RollCall { asked, ..call.clone() }, now);
-        for &named in BTreeSet::from_iter(&named_in) {
-            self.get_mut(named).into_iter().for_each(|round| round.closed_by.push(number));
-        }
         let round = Round {
-            closed_by: Vec::new(),
             asked_at: now,
-            watched_since,
             call,
             tickets,
             traces,
-            unasked: unasked.into_iter().collect(),
             stands_on: named_in.iter().min().zip(named_in.iter().max()).map(|(&first, &last)| first..=last),
             named_in,
             tally,
@@ -350,34 +331,27 @@ impl Rounds {
             (round.tally, round.tickets, round.named_in) = Default::default();
             self.tallied_from += 1;
         }
-        for host in fleet.hosts.iter_mut().filter(|host| host.duty() != host.watching.duty) {
-            self.review_duty(host);
-        }
-        self.end_watches(fleet, now);
-        self.look_again(fleet, now);
+        self.watched_from = self.first_asked_after(now - WATCH - TIME_TO_VOUCH);
+        self.keep_watches(fleet, now);
         if self.awaits_late_work(fleet, now) {
             // This brings an empty round.
-            self.unasked.get_or_insert((now, Vec::new(), Vec::new()));
+            self.unasked_watch(now);
         }
         let oldest = |host: &Host| {
             let unanswered = host.link.iter().flat_map(|link| &link.rounds).map(|sent| sent.number);
-            let owed = unanswered.chain(host.rounds_unsent.first().copied()).chain(host.watching.oldest_round());
-            owed.chain(host.watching.unstored_from).min()
+            unanswered.chain(host.rounds_unsent.first().copied()).chain(host.watching.proxy.rounds().next()).min()
         };
         let cursors = fleet.iter().filter_map(|(_, host)| oldest(host));
-        let needed_from = cursors.fold(self.watched_from, u64::min);
-        self.give_up_before(self.first_asked_after(now - WATCH - TIME_TO_ANSWER), fleet, now);
+        let needed_from = cursors.chain(self.watcher.first_open().map(|it| it.round)).fold(self.watched_from, u64::min);
         while let Some(round) = self.log.front()
             && self.first < self.tallied_from
             && (self.bytes > MOST_LOGGED_BYTES || self.first < needed_from)
         {
             self.bytes -= round.bytes();
-            if needed_from <= self.first {
-                self.give_up_before(self.first + 1, fleet, now);
-            }
             self.log.pop_front();
             self.first += 1;
         }
+        self.drop_watches(fleet, now);
         if needed_from < self.first {
             for host in &mut fleet.hosts {
                 host.rounds_unsent = host.rounds_unsent.split_off(&self.first);
@@ -386,21 +360,12 @@ impl Rounds {
         }
     }
 
-    /// A new pool has heard of no trace, and its rings may hold records from before it was made. So it gets every round
-    /// that is still watched, and every round for which the last pool was owed a look.
-    pub(super) fn rewind(&mut self, host: &mut Host, now: Instant) {
-        self.doubt_narrowed(host, Lost::Pool, now);
-        host.rounds_unsent.extend(self.unvouched(host));
-        host.watching = Default::default();
-        (host.watching.unawaited_until, host.met_at) = (self.next_number(), Some(now));
-    }
-
     /// Sends a host the rounds that it has not had, or answers them for one that has left.
     pub(crate) fn catch_up(&mut self, fleet: &mut Fleet, index: HostIndex, now: Instant) {
         if fleet[index].departure.is_some() {
             // Until the roster has been read again, it may have come back.
             if fleet.stalled_at.is_none() {
-                self.answer_in_absence(fleet, index);
+                self.answer_in_absence(fleet, index, now);
             }
             return;
         }
@@ -410,30 +375,17 @@ impl Rounds {
         let mut unanswered: usize = link.rounds.iter().map(|sent| sent.bytes).sum();
         while unanswered < MOST_BYTES_UNANSWERED {
             let host = &mut fleet[index];
-            let first_call = host.rounds_unsent.pop_last();
-            // Looks leave room for the next round, which seals wait for.
-            let has_room_to_look = unanswered < MOST_BYTES_UNANSWERED / 2;
-            let look = || has_room_to_look.then(|| host.watching.looks_unsent.pop_first()).flatten();
-            let Some(number) = first_call.or_else(look) else { break };
-            host.watching.looks_unsent.remove(&number);
+            let Some(number) = host.rounds_unsent.pop_last() else { break };
             let Some(round) = self.get(number) else { continue };
             let next = host.rounds_unsent.first().copied().unwrap_or(self.next_number());
-            let look_since = first_call.is_none().then(|| host.watching.look_since(number, round));
-            let mut call = Box::new(RollCall {
-                is_last_look: number < self.watched_from,
-                since_ms: look_since.map_or(0, |since| host.clock.remote_us(since, now) / 1000),
-                pace: self.pace.filter(|_| look_since.is_none()),
-                ..round.call.clone()
-            });
-            if now - round.asked_at > millis(HOLD_MS) / 3 || look_since.is_some() {
+            let is_last_look = number < self.watched_from;
+            let mut call = Box::new(RollCall { is_last_look, pace: self.pace, ..round.call.clone() });
+            if now - round.asked_at > millis(HOLD_MS) / 3 {
                 // They have been renewed since, if they still wait.
                 call.held = Default::default();
             }
-            if look_since.is_some() && !round.unasked.is_empty() {
-                call.asked[0] = [&round.unasked, &call.asked[0]].into_iter().flat_map(Fingerprints::to_vec).collect();
-            }
-            let standing = look_since.map_or_else(|| self.standing_for(host, number, now), |_| Standing::LeftOut);
-            let scope = if look_since.is_none() { self.narrow((index, host), &mut call, now) } else { Scope::Whole };
+            let standing = self.standing_for(host, number, now);
+            let scope = self.narrow((index, host), &mut call, now);
             let noted_until_ms = host.noted_until().map(|until| host.clock.remote_us(until, now) / 1000);
             call.cursor = Some(Cursor { sealer: self.sealer, next, noted_until_ms });
             let mut bytes = ROUND_BYTES + round.fingerprint_bytes();
@@ -441,7 +393,7 @@ impl Rounds {
                 Standing::Sent => bytes += round.standing_bytes(),
                 Standing::Covered | Standing::LeftOut => call.standing = Default::default(),
             }
-            let sent = SentRound { number, bytes, at: now, look_since, standing, scope };
+            let sent = SentRound { number, bytes, at: now, look_since: None, standing, scope };
             unanswered += sent.bytes;
             if let Some(link) = &mut host.link {
                 link.rounds.push_back(sent);
@@ -451,9 +403,9 @@ impl Rounds {
         }
     }
 
-    fn answer_in_absence(&mut self, fleet: &mut Fleet, index: HostIndex) {
+    fn answer_in_absence(&mut self, fleet: &mut Fleet, index: HostIndex, now: Instant) {
         let host = &mut fleet[index];
-        self.review_duty(host);
+        self.review_duty(host, now);
         let unanswered = host.link.iter_mut().flat_map(|link| link.rounds.drain(..)).map(|sent| sent.number);
         let numbers: Vec<u64> = unanswered.chain(std::mem::take(&mut host.rounds_unsent)).collect();
         let Some(departure) = &host.departure else { return };
@@ -493,12 +445,12 @@ impl Rounds {
             let unpinned = BTreeSet::from_iter(&answer.evicted);
             for (places, is_stored) in [(&hits, false), (&answer.stored, true)] {
                 self.hits.extend(places.iter().filter_map(|place| {
-                    let ticket = *round.tickets.get(round.place(*place, is_look))?;
+                    let ticket = *round.tickets.get(*place as usize)?;
                     Some(Hit { host: index, epoch_tag, ticket, is_stored, is_unpinned: unpinned.contains(place) })
                 }));
             }
             let evicted = answer.evicted.iter().filter(|_| round.is_settled);
-            self.evicted.extend(evicted.filter_map(|&place| *round.traces.get(round.place(place, is_look))?));
+            self.evicted.extend(evicted.filter_map(|&place| *round.traces.get(place as usize)?));
             if answer.watch_ms > 0 {
                 round.watch = round.watch.min(millis(answer.watch_ms));
             }

@@ -65,6 +65,10 @@ pub(crate) enum Lost {
     Contact,
 }
 
+impl Lost {
+    pub(crate) const KINDS: usize = Self::Contact as usize + 1;
+}
+
 /// Traces to judge again once all of these hosts are back.
 pub(crate) type Unsettled = (Box<[HostId]>, Vec<TraceId>);
 

@@ -70,7 +70,7 @@ fn a_host_that_declines_later_rounds_gets_no_last_look_at_one_that_it_accepted()
 }
 
 #[test]
-fn an_heir_takes_a_last_look_at_a_declined_round_though_the_host_has_had_room_ever_since() {
+fn an_heir_takes_one_look_at_a_declined_round_though_the_host_has_had_room_ever_since() {
     for unattended_ms in [0, 100_000] {
         let mut rig = Rig::new(5);
         rig.hosts[3].has_full_watch_table = true;
@@ -81,7 +81,8 @@ fn an_heir_takes_a_last_look_at_a_declined_round_though_the_host_has_had_room_ev
         run_with_rounds(&mut rig, 2);
         rig.inherit(&[]);
         run_with_rounds(&mut rig, 80);
-        assert_eq!([3, 4].map(|host| rig.hosts[host].last_looks_heard), [1, 0], "{unattended_ms}");
+        let looks = [3, 4].map(|host| rig.hosts[host].replays_heard + rig.hosts[host].last_looks_heard);
+        assert_eq!(looks, [1, 0], "{unattended_ms}");
     }
 }
 
@@ -171,7 +172,7 @@ fn a_loss_during_the_watch_is_noticed_though_its_coordinator_has_died() {
     let losses: [fn(&mut Rig); 4] = [
         |rig| rig.lose_pool(3),
         |rig| rig.hosts[3].lost_ms = Some(rig.now_ms),
-        |rig| (rig.hosts[3].has_full_watch_table, rig.hosts[3].forgot_ms) = (true, Some(rig.now_ms)),
+        |rig| (rig.hosts[3].has_forgotten_endings, rig.hosts[3].forgot_ms) = (true, Some(rig.now_ms)),
         |_| {},
     ];
     for (lose, revisions) in losses.into_iter().zip([2, 2, 2, 1]) {
@@ -642,23 +643,33 @@ fn a_drop_that_only_a_goodbye_tells_of_casts_its_doubt_on_a_closed_trace_too() {
     }
 }
 
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: an heir looks only once")]
-fn known_issue_an_heir_doubts_no_host_that_remembers_half_a_minute_and_has_no_room_to_watch() {
-    let verdicts = |has_heir: bool| {
-        let mut rig = Rig::new(4);
-        rig.hosts[3].has_full_watch_table = true;
-        watched(&mut rig);
-        if has_heir {
+/// The verdicts beside a host that has no room to watch, and remembers half a minute. An heir may take over after so many seconds.
+fn beside_a_busy_host(heir_after_s: Option<u64>) -> Vec<String> {
+    let mut rig = Rig::new(4);
+    rig.hosts[3].has_full_watch_table = true;
+    watched(&mut rig);
+    for second in 0..100 {
+        if heir_after_s == Some(second) {
             rig.replace_coordinator();
             rig.inherit(&[]);
         }
-        for _ in 0..100 {
-            rig.hosts[3].forgot_ms = rig.now_ms.checked_sub(30_000);
-            rig.run(1000);
-        }
-        rig.verdicts()
-    };
-    assert_eq!(verdicts(false), ["2 spans"]);
-    assert_eq!(verdicts(true), ["2 spans"], "KNOWN ISSUE: an heir looks only once, as the watch ends");
+        rig.hosts[3].forgot_ms = rig.now_ms.checked_sub(30_000);
+        rig.run(1000);
+    }
+    rig.verdicts()
+}
+
+#[test]
+fn an_heir_doubts_no_host_that_remembers_half_a_minute_and_has_no_room_to_watch() {
+    assert_eq!([None, Some(0)].map(beside_a_busy_host), [["2 spans"]; 2]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an heir does not know")]
+fn known_issue_an_heir_doubts_no_busy_host_for_the_time_in_which_the_dead_looked_at_it() {
+    assert_eq!(
+        beside_a_busy_host(Some(40)),
+        ["2 spans"],
+        "KNOWN ISSUE: an heir does not know when the dead last looked"
+    );
 }

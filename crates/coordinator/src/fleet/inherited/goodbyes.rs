@@ -1,114 +1,75 @@
-//! What a goodbye means for the watches of the dead.
-//!
-//! A pool that leaves takes with it the late work of each trace that it was not watching. Only its goodbye shows whether there
-//! was any. So each batch gets the host's gap, unless its sealer or an heir has read that goodbye. The store remembers which did.
+//! The goodbyes from before a succession. The store remembers which sealers have dealt with each, and the others' watches need it judged.
 
-use backtrail_model::{ClusterKey, Epoch, HostId};
-use backtrail_wire::link::Goodbye;
-use foldhash::{HashMap, HashSet};
+use backtrail_model::{Epoch, HostId};
+use foldhash::HashMap;
 
-use super::{Inherited, OUTLIVED_BY, Replay};
+use super::{Inherited, OUTLIVED_BY, Unfinished};
+use crate::fleet::watcher::{Turn, Watch};
 use crate::fleet::{Fleet, Host, RemoteClock};
 use crate::rulings::{Lost, Rulings};
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
 pub(super) struct Goodbyes {
-    /// Those from before the succession, by pool: the time, and the sealers that need nothing more.
+    /// By pool: the time, and the sealers that need nothing more.
     listed: HashMap<(HostId, Epoch), (Instant, Vec<u64>)>,
     /// Those of them that have yet to be looked at.
     unread: Vec<(HostId, Epoch)>,
-    /// Those that have been dealt with, each by its pool and its last status.
-    judged: HashSet<(HostId, Epoch, u64)>,
+    /// The store listed every goodbye that this coordinator had learnt of by then, if it can matter.
+    listed_by: Instant,
+}
+
+impl Goodbyes {
+    /// Whether the host is out of the roster by a goodbye that the sealer's watches need nothing more for.
+    pub(super) fn is_settled(&self, host: &Host, sealer: u64, kept_until: Instant) -> bool {
+        let Some(departure) = host.departure.as_ref().filter(|departure| departure.is_orderly) else { return false };
+        let is_listed = |(_, settled): &(_, Vec<u64>)| settled.contains(&sealer);
+        let is_earlier = departure.known_at <= self.listed_by;
+        // An earlier one that was not heard here is ruled on from the store's list.
+        kept_until >= departure.at + OUTLIVED_BY
+            || is_earlier
+                && (departure.farewell.is_none() || self.listed.get(&(host.id, host.info.epoch)).is_some_and(is_listed))
+    }
 }
 
 impl Inherited {
     pub(super) fn list_goodbyes(&mut self, clock: RemoteClock, now: Instant) {
-        self.goodbyes = Goodbyes::default();
+        let goodbyes = &mut self.dead.goodbyes;
+        *goodbyes = Goodbyes { listed_by: self.succeeded.end, ..Goodbyes::default() };
         for (goodbye, unix_ms) in self.succession.iter().flat_map(|succession| &succession.goodbyes_unix_ms) {
             let (pool, at) = ((goodbye.host, goodbye.epoch), clock.latest(*unix_ms, now).instant());
-            self.goodbyes.listed.insert(pool, (at, goodbye.sealers.clone()));
-            self.goodbyes.unread.push(pool);
+            goodbyes.listed.insert(pool, (at, goodbye.sealers.clone()));
+            goodbyes.unread.push(pool);
         }
     }
 
     /// The dead, once every host has answered for all their watches.
     pub(crate) fn finished_sealers(&self) -> impl Iterator<Item = u64> {
-        self.sealers.iter().copied().filter(|_| self.batches.is_empty())
+        self.dead.kept_until.keys().copied().filter(|_| self.watcher.watches().is_empty())
     }
 
-    /// Rules on each goodbye from before the succession that this coordinator does not have. Its host may have a new pool by now.
+    /// Rules on each listed goodbye that this coordinator does not have. Its host may have a new pool by now.
     pub(super) fn judge_listed_goodbyes(&mut self, fleet: &Fleet, rulings: &mut Rulings, now: Instant) {
-        for (id, epoch) in std::mem::take(&mut self.goodbyes.unread) {
+        for (id, epoch) in std::mem::take(&mut self.dead.goodbyes.unread) {
             let Some(host) = fleet.get(id) else { continue };
             let departure = host.departure.as_ref().filter(|_| host.info.epoch == epoch);
             if departure.is_none_or(|departure| departure.farewell.is_none()) {
-                let (at, settled) = self.goodbyes.listed.remove(&(id, epoch)).unwrap_or_default();
-                self.rule_on_unheard(host, at, &settled, rulings, now);
+                let (at, settled) = &self.dead.goodbyes.listed[&(id, epoch)];
+                let is_open = |watch: &Watch| {
+                    !settled.contains(&watch.sealer) && self.dead.kept_until[&watch.sealer] < *at + OUTLIVED_BY
+                };
+                let (places, source) = (0..self.watcher.first_begun_after(*at), Unfinished(&self.dead, is_open));
+                self.watcher.doubt(places, host, (Lost::Goodbye, *at), &mut Turn::new(&source, rulings, now));
             }
         }
     }
 
-    /// Deals once with the goodbye by which the host is out of the roster.
-    pub(super) fn judge_goodbye(&mut self, host: &Host, rulings: &mut Rulings, key: ClusterKey, now: Instant) {
-        let Some(departure) = host.departure.as_ref().filter(|departure| departure.is_orderly) else { return };
-        if !self.goodbyes.judged.insert((host.id, host.info.epoch, departure.status_sequence)) {
-            return;
+    /// Tells the store if the host's goodbye shows that it has kept the watches of the dead.
+    pub(crate) fn review_duty(&mut self, host: &Host, rulings: &mut Rulings, now: Instant) {
+        if !self.watcher.watches().is_empty()
+            && self.watcher.review_duty(host, &mut Turn::new(&self.dead, rulings, now))
+        {
+            self.settled_goodbyes.extend(host.settled_goodbye(self.dead.kept_until.keys().copied().collect()));
         }
-        let is_later = departure.known_at > self.succeeded.end;
-        let listed = self.goodbyes.listed.remove(&(host.id, host.info.epoch)).filter(|_| !is_later);
-        match &departure.farewell {
-            Some(goodbye) => {
-                let places = self.unsettled(host, departure.at, &listed.unwrap_or_default().1);
-                if self.has_kept(host, goodbye, &places, rulings, key, now) {
-                    self.settled_goodbyes.extend(host.settled_goodbye(self.sealers.iter().copied().collect()));
-                }
-            }
-            None if is_later => self.rule_on_unheard(host, departure.at, &[], rulings, now),
-            None => {}
-        }
-    }
-
-    /// The places of the batches for which nobody has dealt with a goodbye of that time.
-    fn unsettled(&self, host: &Host, at: Instant, settled: &[u64]) -> Vec<usize> {
-        let is_open = |&place: &usize| {
-            !settled.contains(&self.batches[place].sealer) && self.batches[place].kept_until < at + OUTLIVED_BY
-        };
-        self.owed_for(self.looked_until(host)..self.batches.len(), host, at).filter(is_open).collect()
-    }
-
-    fn rule_on_unheard(&mut self, host: &Host, at: Instant, settled: &[u64], rulings: &mut Rulings, now: Instant) {
-        for place in self.unsettled(host, at, settled) {
-            self.cast_doubt(place..place + 1, host, (Lost::Goodbye, at), rulings, now);
-        }
-    }
-
-    /// Whether the goodbye leaves these batches as they are. If not, it casts the doubts that a last look would have.
-    fn has_kept(
-        &mut self,
-        host: &Host,
-        goodbye: &Goodbye,
-        places: &[usize],
-        rulings: &mut Rulings,
-        key: ClusterKey,
-        now: Instant,
-    ) -> bool {
-        let date = |at_ms: Option<u64>| at_ms.map(|at_ms| host.clock.latest(at_ms, now).instant());
-        let has_had_all = matches!(host.replay, Replay::Done { epoch, .. } if epoch == host.info.epoch);
-        let has_watched = has_had_all && goodbye.has_kept_watches && !goodbye.was_followed;
-        let (before, mut has_lost) = (self.doubted.len(), false);
-        for &place in places {
-            let batch = &self.batches[place];
-            has_lost |= date(goodbye.losses.dropped_at_ms) >= Some(batch.began_at);
-            if has_watched {
-                continue;
-            }
-            self.doubted.extend(batch.traces.iter().filter(|&&trace| goodbye.lists(key.fingerprint(trace))));
-            if let Some(at) = date(goodbye.losses.forgot_at_ms).filter(|&at| at >= batch.began_at) {
-                self.cast_doubt(place..place + 1, host, (Lost::Forgotten, at), rulings, now);
-                has_lost = true;
-            }
-        }
-        !has_lost && self.doubted.len() == before
     }
 }

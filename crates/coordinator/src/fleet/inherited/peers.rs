@@ -8,7 +8,7 @@ use std::ops::Range;
 use backtrail_model::HostId;
 use foldhash::HashSet;
 
-use super::{OUTLIVED_BY, TIME_TO_VOUCH, losses};
+use super::{OUTLIVED_BY, TIME_TO_VOUCH};
 use crate::fleet::Fleet;
 use crate::rulings::{Batch, Loss, Lost, Rulings};
 use crate::time::{Instant, WATCH};
@@ -43,7 +43,7 @@ impl Peers {
     pub(super) fn rule(&mut self, is_unread: impl Fn(u64) -> bool, fleet: &Fleet, rulings: &mut Rulings, now: Instant) {
         for (&sealer, peer) in self.0.iter_mut().filter(|(sealer, _)| is_unread(**sealer)) {
             let asked_at = peer.called_by - WATCH - TIME_TO_VOUCH;
-            for (host, (lost, at)) in fleet.iter().flat_map(|(_, host)| losses(host, now).map(move |it| (host, it))) {
+            for (host, (lost, at)) in fleet.iter().flat_map(|(_, host)| host.losses(now).map(move |it| (host, it))) {
                 if (peer.called_by..=now).contains(&at) && peer.ruled.insert((host.id, lost)) {
                     let loss = Loss { host: host.info.name.clone(), lost, at };
                     for number in peer.watched_rounds.clone() {

@@ -8,7 +8,8 @@ use backtrail_wire::link::{RollAnswer, RollCall};
 use backtrail_wire::notes::{Slots, Wanted};
 use foldhash::{HashMap, HashSet};
 
-use super::{Inherited, Replay};
+use super::{Inherited, Replay, Unfinished};
+use crate::fleet::watcher::{Turn, Watch};
 use crate::fleet::{Fleet, Host};
 use crate::ids::HostIndex;
 use crate::notes::Watches;
@@ -36,8 +37,17 @@ pub(super) struct Recalls {
     listed: usize,
     watches: Watches,
     slots: Slots,
+    /// The watches before this place have had a host's gap for what it forgot.
+    forgotten_before: HashMap<HostId, u64>,
     /// The pools whose goodbye has been dealt with.
     goodbyes: HashSet<(HostId, Epoch)>,
+}
+
+impl Recalls {
+    /// Whether the host may have late work from before that time, which only its notes would show.
+    pub(super) fn awaits_notes(&self, host: &Host, time: Instant) -> bool {
+        self.hosts.get(&host.id).is_some_and(|recall| recall.settled_until < time)
+    }
 }
 
 impl Inherited {
@@ -45,7 +55,8 @@ impl Inherited {
     pub(super) fn begin_recall(&mut self, host: &Host, answer: &RollAnswer, now: Instant) {
         let noted = answer.cursors.iter().filter_map(|cursor| {
             let until = host.clock.earliest(cursor.noted_until_ms?, now).instant();
-            self.batches[self.first_watched_at(until)..].iter().any(|it| it.sealer == cursor.sealer).then_some(until)
+            let mut watches = self.watcher.watches().range(self.watcher.first_watched_at(until) as usize..);
+            watches.any(|watch| watch.sealer == cursor.sealer).then_some(until)
         });
         let recall = noted.min().filter(|_| !host.info.uncounted).map(|until| Recall {
             read_until: until,
@@ -54,8 +65,8 @@ impl Inherited {
             asked: None,
             asked_at: LONG_AGO,
         });
-        self.recalls.hosts.remove(&host.id);
-        self.recalls.hosts.extend(recall.map(|recall| (host.id, recall)));
+        self.dead.recalls.hosts.remove(&host.id);
+        self.dead.recalls.hosts.extend(recall.map(|recall| (host.id, recall)));
     }
 
     /// A pool that was not sent a trace takes its late work with it, and only its goodbye lists that. So a goodbye that this
@@ -64,32 +75,30 @@ impl Inherited {
         let goodbye = match &host.departure {
             Some(left) => left.is_orderly.then_some((host.info.epoch, left.at, left.farewell.is_some())),
             None => {
-                self.recalls.goodbyes.remove(&(host.id, host.info.epoch));
+                self.dead.recalls.goodbyes.remove(&(host.id, host.info.epoch));
                 let former =
                     host.lost_epochs.last().filter(|_| host.after_goodbye.is_some() && host.clock.is_measured());
                 former.zip(host.pool_lost_at(now)).map(|(&epoch, at)| (epoch, at, false))
             }
         };
         let Some((epoch, at, was_heard)) = goodbye else { return };
-        if self.recalls.goodbyes.insert((host.id, epoch)) && !was_heard {
-            let unvouched = self.looked_until(host)..self.batches.len();
+        if self.dead.recalls.goodbyes.insert((host.id, epoch)) && !was_heard {
+            let watches = (0..).zip(self.watcher.watches()).skip(self.watcher.next_of(host) as usize);
+            let places = Vec::from_iter(watches.filter(|(_, watch)| watch.is_by_notes).map(|(place, _)| place));
             let lost = if host.departure.is_some() { Lost::Goodbye } else { Lost::Pool };
-            for place in Vec::from_iter(unvouched.filter(|&place| self.batches[place].is_by_notes)) {
-                self.cast_doubt(place..place + 1, host, (lost, at), rulings, now);
-            }
+            self.watcher.doubt(
+                places,
+                host,
+                (lost, at),
+                &mut Turn::new(&Unfinished(&self.dead, |_: &Watch| true), rulings, now),
+            );
         }
-    }
-
-    /// Whether the host may have late work from before that time, which only its notes would show.
-    pub(super) fn awaits_notes(&self, host: &Host, time: Instant) -> bool {
-        matches!(host.replay, Replay::Unasked | Replay::Asked { next: 0, .. })
-            || self.recalls.hosts.get(&host.id).is_some_and(|recall| recall.settled_until < time)
     }
 
     /// Sends the host its next call, if one is due.
     pub(super) fn recall(&mut self, fleet: &mut Fleet, index: HostIndex, key: ClusterKey, now: Instant) {
         let host @ &Host { id, generation, .. } = &fleet[index];
-        let Some(recall) = self.recalls.hosts.get(&id).filter(|_| host.link.is_some()) else { return };
+        let Some(recall) = self.dead.recalls.hosts.get(&id).filter(|_| host.link.is_some()) else { return };
         let is_asked = recall.asked.is_some_and(|(asked_on, _)| asked_on == generation);
         if is_asked || recall.matched.is_empty() && now - recall.asked_at < RECALL_EVERY {
             return;
@@ -97,54 +106,57 @@ impl Inherited {
         if host.info.uncounted {
             // A stock SDK's span may come after the watch, so its host is sent the traces themselves.
             fleet[index].replay = Replay::Unasked;
-            self.recalls.hosts.remove(&id);
+            self.dead.recalls.hosts.remove(&id);
             return;
         }
         let (mut call, since) = (RollCall::default(), recall.read_until);
         call.asked[0] = recall.matched.iter().map(|&trace| key.fingerprint(trace)).collect();
         self.list_watches(since, key);
         let since_ms = host.clock.remote_us(since, now) / 1000;
-        call.recall = Some(Box::new(Wanted { slots: self.recalls.slots.clone(), since_ms }));
+        call.recall = Some(Box::new(Wanted { slots: self.dead.recalls.slots.clone(), since_ms }));
         let asked = Some((generation, self.call(fleet, index, call)));
-        self.recalls.hosts.entry(id).and_modify(|recall| (recall.asked, recall.asked_at) = (asked, now));
+        self.dead.recalls.hosts.entry(id).and_modify(|recall| (recall.asked, recall.asked_at) = (asked, now));
     }
 
     fn list_watches(&mut self, since: Instant, key: ClusterKey) {
-        let unlisted = self.first_watched_at(since)..self.batches.len() - self.recalls.listed;
+        let all = self.watcher.watches();
+        let unlisted = self.watcher.first_watched_at(since) as usize..all.len() - self.dead.recalls.listed;
         if unlisted.is_empty() {
             return;
         }
-        let Recalls { listed, watches, slots, .. } = &mut self.recalls;
-        for (number, batch) in unlisted.clone().zip(&self.batches[unlisted.clone()]) {
+        let Recalls { listed, watches, slots, .. } = &mut self.dead.recalls;
+        for (number, watch) in unlisted.clone().zip(all.range(unlisted.clone())) {
             (0..)
-                .zip(&batch.traces)
-                .for_each(|(place, &trace)| watches.add(key.fingerprint(trace), number as u64, place));
+                .zip(watch.traces())
+                .for_each(|(place, trace)| watches.add(key.fingerprint(trace), number as u64, place));
         }
-        let traces = self.batches[unlisted.clone()].iter().flat_map(|batch| &batch.traces);
-        *slots = Slot::all().filter(|&slot| slots.contains(slot)).chain(traces.map(|&trace| Slot::of(trace))).collect();
+        let traces = all.range(unlisted.clone()).flat_map(Watch::traces);
+        *slots = Slot::all().filter(|&slot| slots.contains(slot)).chain(traces.map(Slot::of)).collect();
         *listed += unlisted.len();
     }
 
     pub(super) fn take_recalled(&mut self, host: &Host, answer: &RollAnswer, rulings: &mut Rulings, now: Instant) {
         let is_awaited = |recall: &&mut Recall| recall.asked.is_some_and(|(_, round)| round == answer.round);
-        let Some(recall) = self.recalls.hosts.get_mut(&host.id).filter(is_awaited) else { return };
+        let Some(recall) = self.dead.recalls.hosts.get_mut(&host.id).filter(is_awaited) else { return };
         // Only a collection can give the gap for what the host has evicted.
-        self.doubted.extend(answer.evicted.iter().filter_map(|&place| recall.matched.get(place as usize)));
-        let watches = self.recalls.watches.matching(&answer.recalled.to_vec()).into_iter();
-        recall.matched = watches.map(|(batch, place)| self.batches[batch as usize].traces[place as usize]).collect();
+        self.watcher.doubted.extend(answer.evicted.iter().filter_map(|&place| recall.matched.get(place as usize)));
+        let watches = self.dead.recalls.watches.matching(&answer.recalled.to_vec()).into_iter();
+        recall.matched =
+            watches.filter_map(|(number, place)| self.watcher.get(number)?.traces().nth(place as usize)).collect();
         recall.matched.sort_unstable();
         recall.matched.dedup();
         let unsettled_since = recall.settled_until;
         recall.settled_until = if recall.matched.is_empty() { recall.asked_at } else { recall.read_until };
         (recall.read_until, recall.asked) = (recall.asked_at, None);
-        if self.batches.last().is_none_or(|last| last.watched_until < recall.settled_until) {
-            self.recalls.hosts.remove(&host.id);
+        if self.watcher.watches().back().is_none_or(|last| last.during.end < recall.settled_until) {
+            self.dead.recalls.hosts.remove(&host.id);
         }
         let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| host.clock.latest(at_ms, now).instant());
         if let Some(at) = forgot_at.filter(|&at| at >= unsettled_since) {
-            let end = self.batches.partition_point(|batch| batch.began_at <= at);
-            let ruled = self.ruled.insert((host.id, Lost::Forgotten), end).unwrap_or_default();
-            self.rule(self.first_watched_at(unsettled_since).max(ruled)..end, host, (Lost::Forgotten, at), rulings);
+            let end = self.watcher.first_begun_after(at);
+            let ruled = self.dead.recalls.forgotten_before.insert(host.id, end).unwrap_or_default();
+            let places = self.watcher.first_watched_at(unsettled_since).max(ruled)..end;
+            self.watcher.doubt(places, host, (Lost::Forgotten, at), &mut Turn::new(&self.dead, rulings, now));
         }
     }
 }

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use backtrail_model::{Class, ClusterKey, TraceId};
+use backtrail_model::{ClusterKey, TraceId};
 use backtrail_wire::store::Watched;
 use foldhash::HashMap;
 
-use super::{Batch, Inherited, OUTLIVED_BY, Reading, Replay, watch_began_unix_ms};
+use super::{Inherited, OUTLIVED_BY, Reading, Replay, watch_began_unix_ms};
 use crate::fleet::absences::{MOST_TRACES, Unsettled};
+use crate::fleet::watcher::{Filing, Watch};
 use crate::fleet::{Absences, RemoteClock, StoreStep};
 use crate::time::{DEADLINE, DELIVERY, Instant, WATCH, millis};
 use crate::trace::Common;
@@ -20,13 +21,11 @@ const SEALS_AT_ONCE: usize = 50_000;
 
 /// When a batch's watch ends, its sealer, its round and whether notes narrowed that, and the number by which rulings name it.
 type BatchKey = (u64, u64, (u64, bool), Option<u64>);
-/// Its fingerprints by class, and its traces.
-type Members = ([Vec<u8>; Class::ALL.len()], Vec<TraceId>);
 
 #[derive(Debug, Default)]
 pub(super) struct Sorting {
     unsorted: std::vec::IntoIter<Watched>,
-    batches: BTreeMap<BatchKey, Members>,
+    batches: BTreeMap<BatchKey, Watch>,
     /// The last time at which each sealer is known to have run.
     alive_unix_ms: HashMap<u64, u64>,
     unsettled: Unsettled,
@@ -42,28 +41,22 @@ impl Sorting {
         let alive = self.alive_unix_ms.entry(sealer).or_default();
         *alive = watch_began_unix_ms(watch.until_unix_s).max(*alive);
         let round = (watch.round_number(), watch.is_by_notes());
-        let (fingerprints, traces) = self.batches.entry((watch.until_unix_s, sealer, round, batch)).or_default();
-        key.fingerprint(trace).append_to(&mut fingerprints[class as usize]);
-        traces.push(trace);
+        self.batches.entry((watch.until_unix_s, sealer, round, batch)).or_default().add(
+            trace,
+            key.fingerprint(trace),
+            class,
+        );
     }
 
-    fn into_batches(self, clock: RemoteClock, step: StoreStep, now: Instant) -> Vec<Batch> {
+    fn into_watches(self, clock: RemoteClock, step: StoreStep, now: Instant) -> Vec<Watch> {
         let date = |unix_ms| clock.latest(unix_ms, now).instant();
-        let batch = |((until_unix_s, sealer, round, filed_under), (fingerprints, traces)): (BatchKey, Members)| Batch {
-            sealer,
-            round: round.0,
-            is_by_notes: round.1,
+        let watch = |((until_unix_s, sealer, (round, is_by_notes), batch), watch): (BatchKey, Watch)| {
+            let began_unix_ms = watch_began_unix_ms(until_unix_s);
             // Its time is rounded up to a second.
-            began_at: date(step.earliest(watch_began_unix_ms(until_unix_s))) - millis(1000),
-            watched_until: date(step.latest(watch_began_unix_ms(until_unix_s))) + WATCH,
-            fingerprints,
-            traces,
-            filed_under,
-            is_doubted: false,
-            judged_at: None,
-            kept_until: clock.earliest(step.earliest(self.alive_unix_ms[&sealer]), now).instant(),
+            let during = date(step.earliest(began_unix_ms)) - millis(1000)..date(step.latest(began_unix_ms)) + WATCH;
+            Watch { sealer, round, is_by_notes, during, filing: Filing::of(batch), ..watch }
         };
-        self.batches.into_iter().map(batch).collect()
+        self.batches.into_iter().map(watch).collect()
     }
 }
 
@@ -106,11 +99,13 @@ impl Inherited {
             let is_unsought = |&&(_, sealer, unix_ms): &&(_, u64, u64)| {
                 millis(sorting.alive_unix_ms[&sealer].saturating_sub(unix_ms)) < OUTLIVED_BY
             };
-            self.doubted.extend(sorting.slow.iter().filter(is_unsought).map(|&(trace, ..)| trace));
-            (self.batches, self.read_at) = (sorting.into_batches(*store_clock, *store_step, *now), *now);
-            (self.looks, self.ruled, self.recalls) = Default::default();
+            self.watcher.doubted.extend(sorting.slow.iter().filter(is_unsought).map(|&(trace, ..)| trace));
+            let date = |unix_ms| store_clock.earliest(store_step.earliest(unix_ms), *now).instant();
+            let sealers = sorting.batches.keys().map(|&(_, sealer, ..)| sealer);
+            self.dead.kept_until = sealers.map(|sealer| (sealer, date(sorting.alive_unix_ms[&sealer]))).collect();
+            self.watcher.inherit(sorting.into_watches(*store_clock, *store_step, *now), *now);
+            (self.read_at, self.dead.recalls) = (*now, Default::default());
             fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
-            self.sealers = self.batches.iter().map(|batch| batch.sealer).collect();
             self.list_goodbyes(*store_clock, *now);
             self.note_absences(*store_clock, fleet, *now);
         }

@@ -1,0 +1,46 @@
+# One watcher, with one cursor for each host
+
+The watch for late work was written twice. A sealer kept sets of rounds for each host, in `looks.rs` and `unkept.rs`. An heir kept a position in its batches, in `inherited.rs`, with other rules. So [the watch that failed open](bugs/the-watch-failed-open.md) was fixed twice, and [an heir doubted a busy host](bugs/an-heir-doubts-a-busy-host.md) because only the sealer repeated its looks.
+
+## The design
+
+A `Watcher` has a list of watches in the order of their ends, and one `Cursor` for each host. The cursor passes a watch when the host has no late work of it that is unpinned and has no gap. A loss or a departure concerns the watches from the cursor on. Looks, losses, goodbyes and giving up are each written once.
+
+A coordinator has two watchers, which differ only in their `Source`:
+
+| | Its own rounds | The seals of the dead |
+| --- | --- | --- |
+| Who tells a pool of a watch | The round's first call | The replay, by the pool's cursors in the dead's logs |
+| When a loss needs no ruling | The round still waits for that host, so its seals list the host | The sealer had finished with that host, or with its goodbye |
+
+| Option | Verdict |
+| --- | --- |
+| The heir appends the dead's seals to its own log of rounds | Rejected. A round's watch ends 66 s after it is called, so inherited watches would be too long. Every host would also be sent their fingerprints again. |
+| Each host reports `kept_through` for each sealer, in place of four fields of its answer | Not built. Agents of 0.7.0 must still be understood, so the four fields could not go in this release. The coordinator derives the same time, as `Vouched`. |
+| One watcher over a plain list, with two sources | Chosen. |
+
+We expected to save 700 lines. The code grew instead, by about 370 lines with the cursor. Most of the heir is not the watch but the past: which sealer had finished with which host, and who had heard which goodbye. That stays until the store holds each pool's cursor.
+
+## The model check
+
+`crates/proof/tests/watch.rs` drives the real cursor through 820,000 states: two watches, one piece of late work, and up to three faults, among them a lost answer, a full table, a lost pool and the watcher's death. Seven planted lies are all caught.
+It does not model goodbyes, notes, or how an heir finds which watches the dead had finished with. The verdict tests and the simulator cover those.
+
+Checking the first draft changed three things. The last two were wrong in 0.7.0 too, by reading:
+
+- A word that is given in the very moment of a watch's end must not cover that watch.
+- A pool says only that it has overlooked nothing in the last 66 s. An heir took that for every older watch. `Vouched` now keeps the stretch that a pool's words cover without a break, and a pool tells an heir when it last overlooked a record.
+- A sealer's last look ignored what the host had forgotten, if the host had overlooked a record and not declined the round.
+
+One planted lie was not caught at first: a new pool that passes for told of an ended watch. It does no harm after a crash, since the lost pool is already a gap. It matters after a goodbye, which the model lacks, so only a verdict test guards it.
+
+## What changed for users
+
+An heir now repeats its looks at a host that had no room, so a busy host keeps no gap in the traces that are younger than its memory. An heir still does not know when the dead last looked, so it doubts that host in older traces. The cursor that a sealer leaves with each pool could carry that time.
+
+An heir now waits five minutes for a host that only an inventory expects, as a sealer does. Looks are listed and not packed, so each fingerprint takes 5 bytes. A sealer keeps 21 more bytes for each watched trace. No cost was timed.
+
+## For notes
+
+A watch by notes is still kept in two places: `narrowing.rs` for a sealer and `inherited/recall.rs` for an heir. Both hold the cursor back by answering `Told::NotYet`, and both give their gaps through the watcher. A new way to keep a watch should be a `Source`, and no further watcher.
+`latecomers.rs` asks one host about stored seals once, and could become a third source.
