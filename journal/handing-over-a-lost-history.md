@@ -56,4 +56,6 @@ It lists the last gaps of both histories, so one can name a host whose spans the
 So the pair goes on, and the commits come back when the disk reads again. If it never does, both copies are gone.
 The test with the fleet's log found one more bug. A node that could not open one replica reported no capacity, so a pair's other shards refused errors as `store_full` until the mend. It now does that only if every group can spare it.
 
-**Tests.** `crates/store/tests/cluster/salvage.rs`. The handover to 0.7.0 was run by hand, with its real programs as the two returning nodes. No test hands over a head whose body is in another shard, or a pack with a damaged block.
+**Tests.** `crates/store/tests/cluster/salvage.rs`. The handover to 0.7.0 was run by hand, with its real programs as the two returning nodes. No test hands over a head whose body is in another shard, or has a real coordinator revise a merged trace.
+
+**A damaged record.** A second reader zeroed a block, and then a header, in the lone node's log. The other traces came over both times. But a record with no header is read as a stand-in, which the handover skipped, and the node then said that the cluster had taken every trace. A stand-in now counts as a trace that is left.

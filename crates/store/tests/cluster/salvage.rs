@@ -7,8 +7,8 @@ use backtrail_model::{Cause, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use serde_json::Value;
 
-use crate::damage::{ruin, six_packs};
-use crate::harness::{Cluster, copy, until};
+use crate::damage::{record_with, ruin, six_packs, zero};
+use crate::harness::{Cluster, SHARDS, copy, until};
 use crate::rollbacks::{roll_back_to_days_alone, roll_back_to_days_alone_before};
 use crate::rulings::{doubt, filed};
 use crate::writer::{Writer, spans};
@@ -81,6 +81,38 @@ async fn a_trace_that_two_histories_have_stored_keeps_the_spans_of_both() {
     cluster.run(0);
     assert!(cluster.refusal(0).await.contains("has taken every trace"));
     assert_eq!(latest(&cluster, trace).await["revision"], merged["revision"], "a second handover changes nothing");
+}
+
+/// The lone node stores three traces in one shard, and then its disk zeroes these bytes of the second one's record.
+async fn hand_over_a_damaged_record(bytes: std::ops::Range<u64>) {
+    let (mut cluster, mut writer, _) = roll_back_to_days_alone().await;
+    cluster.run(0);
+    let in_shard = || std::iter::repeat_with(|| TraceId(rand::random())).find(|it| it.shard(SHARDS) == 0).unwrap();
+    let [before, victim, after] = [(); 3].map(|()| in_shard());
+    for trace in [before, victim, after] {
+        let seal = Seal { trace, spans: spans("alone", 6000), ..writer.seal() };
+        assert_eq!(writer.commit(seal).await, SealResult::Committed);
+    }
+    cluster.stop(0).await;
+    let (log, offset) = record_with(&cluster, 0, 0, &victim.0).unwrap();
+    zero(&log, offset + bytes.start, bytes.count());
+    cluster.run(0);
+    cluster.check(&[0], &[before, after].map(|trace| (trace, "alone".into())).into()).await;
+    assert_eq!(cluster.try_read(0, victim).await.unwrap_err().0, 503);
+    (1..3).for_each(|node| cluster.run(node));
+    let refusal = cluster.refusal(0).await;
+    cluster.check(&[1, 2], &[before, after].map(|trace| (trace, "alone".into())).into()).await;
+    assert!(!refusal.contains("has taken every trace") && !refusal.contains("once more"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_handover_goes_on_past_a_damaged_block_and_says_so() {
+    hand_over_a_damaged_record(4096..4608).await;
+}
+
+#[tokio::test]
+async fn a_handover_goes_on_past_a_record_whose_header_is_gone_and_says_so() {
+    hand_over_a_damaged_record(0..512).await;
 }
 
 /// The position stands for that of a lone log which is longer than the other history's. The ruling comes before it in both.

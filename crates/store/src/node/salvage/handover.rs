@@ -33,16 +33,19 @@ pub(super) struct Handover<'a> {
     pub chunks: HashMap<(TraceId, Attempt), Vec<Spot>>,
     /// The traces that are damaged here, or that the winner has refused.
     left: HashSet<TraceId>,
+    /// The entries that are too damaged to name their traces.
+    lost_entries: usize,
 }
 
 impl<'a> Handover<'a> {
     pub fn new(winner: Winner<'a>, source: GivenUp, ended_unix_us: u64) -> Self {
         let ended_unix_us = ended_unix_us.max(source.log().newest_unix_us().unwrap_or(0));
-        let (rivals, chunks, left) = <_>::default();
-        Self { winner, source, ended_unix_us, rivals, chunks, left }
+        let (rivals, chunks, left, lost_entries) = <_>::default();
+        Self { winner, source, ended_unix_us, rivals, chunks, left, lost_entries }
     }
 
-    /// Hands over the entries from this position on. Returns how many traces the winner has not taken whole.
+    /// Hands over the entries from this position on. Returns how many traces the winner has not taken whole. An entry that
+    /// cannot be read counts as one.
     pub async fn run(mut self, first: u64) -> Result<usize, Unavailable> {
         let (context, log) = (self.winner.context, self.source.log());
         let (mut next, end) = (first.max(log.first()), log.last().next_index());
@@ -60,7 +63,7 @@ impl<'a> Handover<'a> {
                 self.left.insert(trace);
             }
         }
-        Ok(self.left.len())
+        Ok(self.left.len() + self.lost_entries)
     }
 
     async fn send(&mut self, position: u64, command: &Command) -> Result<(), Unavailable> {
@@ -75,6 +78,10 @@ impl<'a> Handover<'a> {
             }
             Note::Keep(keep) => winner.call(Inner::Keep(keep), None).await,
             Note::Sync(sync) => self.check_roster(&sync).await,
+            Note::Lost => {
+                self.lost_entries += 1;
+                Ok(())
+            }
             _ => Ok(()),
         }
     }

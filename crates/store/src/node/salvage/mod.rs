@@ -126,7 +126,7 @@ impl Context {
         };
         match try_join_all(replicas.into_iter().map(hand_over)).await.map(|left| left.iter().sum()) {
             Ok(0_usize) => ". The cluster has taken every trace that this node stored alone".into(),
-            Ok(left) => format!(". Only that folder has its revisions of {left} traces"),
+            Ok(left) => format!(". Only that folder has what is left of its revisions of about {left} traces"),
             Err(error) => {
                 format!(". It could not hand over what it stored alone ({error}), so start it once more first")
             }
