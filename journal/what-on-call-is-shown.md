@@ -14,6 +14,8 @@ A baseline that 0.7.0 stored records neither, and counts as unfiltered until it 
 Jaeger has no classes and shows no warning on an empty result, so there `error=true` lists them, with a tag.
 
 **Shared span IDs.** One trace of a million spans in 300 has two spans with one ID, and only IDs that the roster assigns would end that. The harm was in the tree, where children went under the first twin. Readers now take the twin of the child's own source, and then the nearest in time.
-Source alone was the first idea, and is wrong for a server span, whose parent is elsewhere. A breakdown's search for ancestors and the stored cause still go by ID alone.
+Source alone was the first idea, and is wrong for a server span, whose parent is elsewhere. 
+The cause and a breakdown then still went by ID alone. Both now use the same rule. A digest gives a twin an alias when it is finished, so that no rule for causes has to know of twins.
+A breakdown reads a trace through a window, and may see the wrong twin first. It takes a parent at once only if the fit is perfect, and otherwise reads to the end. What remains needs wider IDs: twins that overlap in time, and a digest that kept only the wrong one.
 
 The rest were plain faults. A breakdown counted baselines. A sample's counts were not scaled. A range that had ended was never refreshed, so it did not list what the hosts had just kept. A threshold's rise was shown only inside the range. The form's fields had fixed widths.

@@ -21,9 +21,12 @@ impl Digest {
             digest.to_mut().fail_crashes(gaps);
         }
         let shared = Self::split_shared_ids(&mut digest);
+        let aliases = Self::part_twins(&mut digest);
         Self::align_callees(&mut digest);
-        let true_site =
-            |site: Site| Site { span: if shared.contains(&!site.span) { !site.span } else { site.span }, ..site };
+        let true_site = |site: Site| {
+            let span = aliases.iter().find(|(alias, _)| *alias == site.span).map_or(site.span, |&(_, id)| id);
+            Site { span: if shared.contains(&!span) { !span } else { span }, ..site }
+        };
         let inquiry = Inquiry { digest: &digest, gaps };
         let nodes = inquiry.nodes();
         let Some(title) = nodes.iter().min_by_key(|node| node.title_rank()) else {

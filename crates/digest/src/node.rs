@@ -1,5 +1,6 @@
 //! The spans that a digest keeps, and the time that each one spent itself.
 
+use backtrail_model::twins::Misfit;
 use backtrail_model::{Site, Text};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -84,6 +85,18 @@ impl Node {
             && self.duration_ns < other.duration_ns
             && self.is(role::CLIENT) == other.is(role::CLIENT)
             && self.shares_process_with(other)
+    }
+
+    /// Whether it is another span with the same ID, and no copy.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        self.id == other.id
+            && !self.is_running()
+            && !(self.shares_process_with(other) && self.start_unix_ns == other.start_unix_ns)
+    }
+
+    pub fn misfit_under(&self, parent: &Self) -> Misfit {
+        let is_foreign = !self.is(role::TOP) && !self.shares_process_with(parent);
+        Misfit::new(is_foreign, parent.start_unix_ns..=parent.end_unix_ns(), self.start_unix_ns)
     }
 
     pub fn is(&self, roles: u8) -> bool {
@@ -175,6 +188,14 @@ pub fn children(nodes: &[Node], id: u64) -> std::ops::Range<usize> {
     }
 }
 
+/// The children of a span that fit none of its twins better.
+#[cold]
+fn own_children(nodes: &[Node], parent: &Node) -> Vec<Node> {
+    let twins = Vec::from_iter(nodes.iter().filter(|other| other.is_twin_of(parent)));
+    let is_own = |child: &&Node| twins.iter().all(|twin| child.misfit_under(parent) <= child.misfit_under(twin));
+    nodes[children(nodes, parent.id)].iter().filter(is_own).cloned().collect()
+}
+
 /// Drops each running visit whose own span is there, marks the spans of queue tasks, and takes
 /// each child's time off its parent's own.
 pub fn settle(nodes: &mut Vec<Node>, covers: &[Cover]) {
@@ -199,6 +220,11 @@ pub fn settle(nodes: &mut Vec<Node>, covers: &[Cover]) {
     let (mut parents, mut firsts) = (SmallVec::<[_; 2 * USUAL_NODES]>::new(), SmallVec::<[_; 2 * USUAL_NODES]>::new());
     parents.extend(nodes.iter().map(|node| node.parent));
     firsts.extend(nodes.iter().map(|node| parents.partition_point(|&parent| parent < node.id)));
+    // By the place of a first child: how many spans have the ID that it names.
+    let mut claims = SmallVec::<[u8; 2 * USUAL_NODES]>::from_elem(0, nodes.len() + 1);
+    for (node, &first) in nodes.iter().zip(&firsts).filter(|(node, first)| parents.get(**first) == Some(&node.id)) {
+        claims[first] = claims[first].saturating_add(u8::from(!node.is_running()));
+    }
     for (place, &first) in firsts.iter().enumerate() {
         let parent = &nodes[place];
         let count = parents[first..].iter().take_while(|&&id| id == parent.id && id != 0).count();
@@ -206,7 +232,10 @@ pub fn settle(nodes: &mut Vec<Node>, covers: &[Cover]) {
         if children.is_empty() && covered.is_empty() {
             continue;
         }
-        let own_ns = cover::own_ns(parent, &nodes[children.clone()], &covers[covered]);
+        let own_ns = match claims[first] {
+            0 | 1 => cover::own_ns(parent, &nodes[children.clone()], &covers[covered]),
+            _ => cover::own_ns(parent, &own_children(nodes, parent), &covers[covered]),
+        };
         nodes[place].own_ns = parent.own_ns.min(own_ns);
         nodes[children].iter_mut().for_each(|child| child.roles |= role::PLACED);
     }

@@ -1,14 +1,18 @@
-//! Mends what stock SDKs get wrong about a call and its callee: a span ID that they share, and clocks that disagree.
+//! Mends span IDs that two spans share, and the clocks of a call and its callee that disagree.
 
 use std::borrow::Cow;
 
+use smallvec::SmallVec;
+
 use crate::Digest;
-use crate::node::{self, Node, role};
+use crate::node::{self, Node, USUAL_NODES, role};
 
 /// A callee that began this far outside its answered call is on another clock.
 const SURELY_APART_NS: u64 = 1_000_000_000;
 /// The clocks of at most this many processes are set.
 const MOST_CLOCKS: usize = 16;
+/// An odd number, so that its multiples differ.
+const ALIAS_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
 impl Digest {
     /// The server spans that have their caller's ID, as in Zipkin's model.
@@ -30,6 +34,36 @@ impl Digest {
             digest.tidy();
         }
         shared
+    }
+
+    /// Gives each span that shares its ID by chance an alias, which the children that fit it best then name. A caller keeps the
+    /// ID, since calls and gaps name it. Returns each alias with its ID.
+    pub(crate) fn part_twins(this: &mut Cow<'_, Self>) -> Vec<(u64, u64)> {
+        let ended = this.nodes.iter().enumerate().filter(|(_, node)| !node.is_running());
+        let mut spans: SmallVec<[_; USUAL_NODES]> =
+            ended.map(|(place, node)| (node.id, !node.is(role::CALLS), place)).collect();
+        spans.sort_unstable();
+        let mut aliases = Vec::new();
+        for twins in spans.chunk_by(|a, b| a.0 == b.0).filter(|twins| twins.len() > 1) {
+            let (nodes, (id, _, keeper)) = (&mut this.to_mut().nodes, twins[0]);
+            let places = twins.iter().map(|&(.., place)| place);
+            let parted = Vec::from_iter(places.clone().filter(|&place| nodes[place].is_twin_of(&nodes[keeper])));
+            for place in parted {
+                nodes[place].id = id ^ ALIAS_STEP.wrapping_mul(place as u64 + 1);
+                aliases.push((nodes[place].id, id));
+            }
+            for child in 0..nodes.len() {
+                if nodes[child].parent == id {
+                    let others = places.clone().filter(|&place| place != child);
+                    let parent = others.min_by_key(|&place| nodes[child].misfit_under(&nodes[place]));
+                    nodes[child].parent = parent.map_or(id, |place| nodes[place].id);
+                }
+            }
+        }
+        if !aliases.is_empty() {
+            node::sort(&mut this.to_mut().nodes);
+        }
+        aliases
     }
 
     /// Moves each callee that lies outside its answered call into it. The title keeps its time.

@@ -33,6 +33,7 @@ pub mod time;
 pub mod trail;
 mod trigger;
 mod trigger_count;
+pub mod twins;
 mod unavailable;
 pub mod version;
 pub mod work;

@@ -270,3 +270,23 @@ async fn an_instance_that_did_not_answer_is_counted_under_the_address_that_was_d
     assert_eq!(counts(&node, "by=host").await, json!([["no answer from 10.0.0.7:80", 1], ["no answer from rates", 1]]));
     assert_eq!(node.ok("/api/v1/kinds?cause=host=no answer from 10.0.0.7:80").await["total"], 1);
 }
+
+#[tokio::test]
+async fn a_cause_has_no_value_of_a_span_that_shares_its_id_or_its_parents() {
+    let node = Node::start().await;
+    let of = |tenant, span| Span { attributes: vec![text("tenant", tenant)], ..span };
+    let row = |id| Span { attributes: vec![text("query", &format!("{id:01000}"))], ..span(id, 9, "INSERT") };
+    let later = Span { start_time_unix_nano: START_NS + 1_000_000, ..span(1, 9, "audit") };
+    let mut groups = [
+        group("b", "labels", [of("other", span(2, 9, "print")), of("other", span(1, 9, "fold"))]),
+        group("a", "rates", [span(2, 1, "lookup"), of("other", later)]),
+        group("a", "rates", (1000..3500).map(row)),
+        group("a", "rates", [of("acme", span(1, 0, "quote"))]),
+    ];
+    for trace in 1..=4 {
+        let headline = request(trace, "a", "NO", "lookup").headline;
+        node.put_chunked(Seal { headline, ..seal(trace, 0, Vec::new()) }, groups.clone());
+        groups.rotate_left(1);
+    }
+    assert_eq!(counts(&node, "by=tenant").await, json!([["acme", 4]]));
+}

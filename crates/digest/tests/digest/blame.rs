@@ -99,3 +99,16 @@ fn a_request_with_no_status_was_answered_if_its_callee_ended_within_it() {
     let get = client("GET", 1, 201).with("http.method", "GET").over([server("depots", "find", 5, 150)]);
     route("HTTP 504", 300, [get]).stock_only().blames(Basis::Failure, "routing route: HTTP 504");
 }
+
+#[test]
+fn a_span_is_not_blamed_for_the_child_of_another_span_with_its_id() {
+    let handled = inner("warm", 3, 9).with_id(7).over([inner("read cache", 4, 8).failed("CacheMiss")]);
+    let rates = server("rates", "GET /rates", 2, 10).over([handled]);
+    failed_quote([call(rates), inner("price", 20, 49).with_id(7).failed("CacheMiss")])
+        .blames(Basis::Failure, "gateway price: CacheMiss")
+        .gives(7, |it| it.cause.unwrap().site.span);
+
+    let handled = inner("warm", 3, 9).with_id(7).over([inner("read cache", 4, 8).failed("CacheMiss")]);
+    failed_quote([handled, inner("price", 20, 49).with_id(7).failed("CacheMiss")])
+        .blames(Basis::Failure, "gateway price: CacheMiss");
+}

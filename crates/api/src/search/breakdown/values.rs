@@ -70,6 +70,16 @@ pub(super) async fn of_cause(opened: &Opened, only: Option<&str>) -> Result<Valu
         let values = is_cause.then(|| Values::of(span, head, only))?;
         Some(if !is_unanswered && is_at_site(span) { values.with_resource(span, only) } else { values })
     };
+    // Another span may have the same ID. Only a callee's site has the ID of a span that lies elsewhere.
+    let of_own_span = |span: &Span, head: &SpanHead<'_>| {
+        of_span(span, head).filter(|values| values.place.name == site.operation && is_at_site(span))
+    };
+    if !is_unanswered
+        && site.span != 0
+        && let Some(values) = find(opened, 1, of_own_span, inherit).await?.pop()
+    {
+        return Ok(values);
+    }
     Ok(find(opened, 1, of_span, inherit).await?.pop().unwrap_or_default())
 }
 
