@@ -27,6 +27,8 @@ pub enum Declaration {
     RosterConfirmed,
     /// Exactly these hosts exist. That confirms the roster too.
     Inventory(BTreeSet<Text>),
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Rules(backtrail_model::fleet_rules::RulesChange),
 }
 
 #[derive(Deserialize)]

@@ -22,6 +22,7 @@ mod otlp;
 mod params;
 mod rates;
 mod reader;
+mod rules;
 mod search;
 mod send;
 mod spans;
@@ -132,6 +133,7 @@ impl Api {
             .route("/api/v1/fleet/clearings", post(uncounted::clear))
             .route("/api/v1/fleet/confirmation", post(inventory::confirm_roster))
             .route("/api/v1/inventory", get(inventory::get).put(inventory::put))
+            .route("/api/v1/rules", get(rules::get).put(rules::put))
             .route("/api/v1/thresholds", get(thresholds::all))
             .route("/api/v1/thresholds/news", get(thresholds::news))
             .route("/api/v1/cluster", get(fleet::cluster))

@@ -236,6 +236,8 @@ pub struct Fleet {
     /// These may have lost further commits after they were counted.
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub maybe_lost_shards: Vec<u32>,
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub rules: std::sync::Arc<backtrail_model::fleet_rules::FleetRules>,
 }
 
 /// A store node. Only `replicas`, `losses`, `docket`, `commits` and `disk_bytes` are about this node alone; the

@@ -59,6 +59,8 @@ enum Command {
     RemoveDeletedNodes(oncall::deleted_nodes::Args),
     /// Show or declare which hosts exist
     Inventory(oncall::inventory::Args),
+    /// Show or set the triggers and redaction of every host
+    Rules(oncall::rules::Args),
     /// List each node's key, with its certificate's authority and expiry
     Certificates(oncall::certificates::Args),
     /// Write the configuration and certificates for a real cluster
@@ -149,6 +151,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Trigger(args) => process::block_on(one_thread(), oncall::trigger::run(args)),
         Command::Rates(args) => process::block_on(one_thread(), oncall::rates::run(args)),
         Command::Status(args) => process::block_on(one_thread(), oncall::status::run(args)),
+        Command::Rules(args) => process::block_on(one_thread(), oncall::rules::run(args)),
         Command::Inventory(args) => process::block_on(one_thread(), oncall::inventory::run(args)),
         Command::Thresholds(args) => process::block_on(one_thread(), oncall::thresholds::run(args)),
         Command::RemoveHost(args) => process::block_on(one_thread(), oncall::remove_host::run(args)),

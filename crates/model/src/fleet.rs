@@ -39,6 +39,9 @@ pub struct HostStatus {
     /// The agent is not stopping, so its silence would show that its host is lost.
     #[serde(default, with = "Since::<11>")]
     pub means_to_stay: bool,
+    /// `None` for an agent that takes no rules from the fleet.
+    #[serde(default, with = "Since::<12>")]
+    pub rules: Option<crate::fleet_rules::HeldRules>,
 }
 
 /// A host in the store's roster.

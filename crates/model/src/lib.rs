@@ -10,6 +10,7 @@ pub mod duration;
 pub mod ending;
 pub mod fetch;
 mod fleet;
+pub mod fleet_rules;
 pub mod grpc;
 mod id;
 pub mod identity;

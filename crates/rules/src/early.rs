@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use backtrail_model::{OperationKey, Text, TraceId};
 
-/// Seven seconds of a host that serves 9,000 requests a second, in 7 MiB.
+/// Seven seconds of a host that serves 9,000 requests a second, in 9 MiB.
 const MOST_HELD: usize = 1 << 16;
 /// An operation is reported within ten seconds. If the answers bring no threshold, the fleet has none either.
 const PATIENCE_MS: u64 = 15_000;
@@ -16,6 +16,7 @@ pub struct Request {
     pub came_ms: u64,
     pub duration_ns: u64,
     /// The entry in which it was counted.
+    pub cohort: Text,
     pub key: OperationKey,
     /// As they may leave the host.
     pub service: Text,

@@ -1,6 +1,6 @@
 //! The rules file.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, flag};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer};
 use toml::Spanned;
 
 use crate::Redactor;
-use crate::attribute::{self, field};
+use crate::conditions::Conditions;
 use crate::pattern::Pattern;
 
 const SAMPLE_SEED: u64 = 3;
@@ -27,45 +27,56 @@ pub enum RulesError {
     Syntax(#[from] toml::de::Error),
     #[error("line {line}: rule {name:?} {problem}")]
     Rule { line: usize, name: Text, problem: &'static str },
+    #[error("line {line}: an [[ignore]] with attributes cannot list still_open, since an open request has no span yet")]
+    IgnoresOpenByAttribute { line: usize },
+    #[error("only a host's own file can say `redact_credentials = false`")]
+    FleetShowsCredentials,
 }
 
 /// A checked rules file. The default flags requests that fail or are slow, and redacts credentials.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Rules {
-    #[serde(default)]
+    #[serde(rename = "redact")]
+    pub(crate) hidden_keys: Vec<String>,
+    #[serde(skip)]
     pub(crate) redact: Redactor,
-    redact_credentials: bool,
+    pub(crate) redact_credentials: Option<bool>,
     /// Makes redaction strict, so that no name or message repeats a value that the agent has not seen. It is off by
     /// default, since it hides every message and most names. Set it where names may hold customers' data:
     /// journal/bugs/redacted-values-left-the-host.md.
-    allow_names: Option<Vec<Pattern>>,
-    ignore: Vec<Ignore>,
+    pub(crate) allow_names: Option<Vec<Pattern>>,
+    pub(crate) ignore: Vec<Spanned<Ignore>>,
     pub(crate) push: Vec<crate::push::Endpoint>,
     #[serde(rename = "rule")]
-    rules: Vec<Spanned<Rule>>,
+    pub(crate) rules: Vec<Spanned<Rule>>,
 }
 
 impl Default for Rules {
     fn default() -> Self {
-        let (allow_names, ignore, push, rules) = Default::default();
+        let (hidden_keys, allow_names, ignore, push, rules) = Default::default();
         let redact = Redactor::default().with_credentials();
-        Self { redact, redact_credentials: true, allow_names, ignore, push, rules }
+        Self { hidden_keys, redact, redact_credentials: None, allow_names, ignore, push, rules }
     }
 }
 
 /// Exempts operations from built-in triggers.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Ignore {
+pub(crate) struct Ignore {
     #[serde(default)]
-    service: Pattern,
+    pub service: Pattern,
     #[serde(default)]
     operation: Pattern,
+    #[serde(default)]
+    attributes: Conditions,
     triggers: Vec<BuiltIn>,
+    /// As in a [`Rule`].
+    #[serde(skip)]
+    pub veil: Option<Arc<Redactor>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum BuiltIn {
     Failed,
@@ -83,16 +94,19 @@ pub(crate) struct Rule {
     #[serde(default)]
     spans: Spans,
     #[serde(default)]
-    service: Pattern,
+    pub service: Pattern,
     #[serde(default)]
     operation: Pattern,
     pub failed: Option<bool>,
     #[serde(default, rename = "min_duration", deserialize_with = "duration_ns")]
     pub min_duration_ns: Option<u64>,
-    #[serde(default, deserialize_with = "attributes")]
-    attributes: Vec<(String, Pattern)>,
+    #[serde(default)]
+    attributes: Conditions,
     #[serde(default, deserialize_with = "share")]
     sample: Option<f64>,
+    /// For a rule of the fleet, the host's own redaction. Whether the rule fires must not tell what that hides.
+    #[serde(skip)]
+    pub veil: Option<Arc<Redactor>>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -118,23 +132,34 @@ impl Rules {
             return Err(RulesError::Empty);
         }
         let mut file: Self = toml::from_str(text)?;
-        if let Some(allowed) = file.allow_names.take() {
-            file.redact = file.redact.strict(allowed);
-        }
-        if file.redact_credentials {
-            file.redact = file.redact.with_credentials();
+        let line_at = |offset| text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+        let needs_span = |it: &Ignore| !it.attributes.is_empty() && it.triggers.contains(&BuiltIn::StillOpen);
+        if let Some(ignore) = file.ignore.iter().find(|ignore| needs_span(ignore.get_ref())) {
+            return Err(RulesError::IgnoresOpenByAttribute { line: line_at(ignore.span().start) });
         }
         for (place, spanned) in file.rules.iter().enumerate() {
             if let Some(problem) = spanned.get_ref().problem(&file.rules[..place]) {
-                let line = text.bytes().take(spanned.span().start).filter(|&byte| byte == b'\n').count() + 1;
+                let line = line_at(spanned.span().start);
                 return Err(RulesError::Rule { line, name: spanned.get_ref().name.clone(), problem });
             }
         }
         for rule in file.rules.iter_mut().map(Spanned::get_mut).filter(|rule| rule.is_baseline()) {
             (rule.name, rule.failed) = (Cause::baseline_rule(&rule.name), Some(false));
         }
-        file.rules.sort_by_key(|rule| (std::cmp::Reverse(rule.get_ref().class()), rule.get_ref().is_baseline()));
-        Ok(file)
+        Ok(file.finished())
+    }
+
+    /// Makes the redactor, and puts the rules in order.
+    pub(crate) fn finished(mut self) -> Self {
+        self.redact = self.hidden_keys.clone().into();
+        if let Some(allowed) = self.allow_names.clone() {
+            self.redact = self.redact.strict(allowed);
+        }
+        if self.redact_credentials != Some(false) {
+            self.redact = self.redact.with_credentials();
+        }
+        self.rules.sort_by_key(|rule| (std::cmp::Reverse(rule.get_ref().class()), rule.get_ref().is_baseline()));
+        self
     }
 
     /// The key under which redacted names get their aliases.
@@ -148,8 +173,21 @@ impl Rules {
         self.rules.iter().map(Spanned::get_ref)
     }
 
+    /// Whether the trigger is off for the operation, whatever its attributes.
     pub(crate) fn ignores(&self, trigger: BuiltIn, service: &str, operation: &[u8]) -> bool {
-        self.ignore.iter().any(|ignore| {
+        self.ignoring(trigger, service, operation).any(|ignore| ignore.attributes.is_empty())
+    }
+
+    pub(crate) fn ignores_span(&self, trigger: BuiltIn, span: &[u8], name: &[u8], source: &Source) -> bool {
+        self.ignoring(trigger, &source.service, name).any(|it| it.attributes.hold(span, source, it.veil.as_deref()))
+    }
+
+    pub(crate) fn ignores_by_attribute(&self) -> bool {
+        self.ignore.iter().any(|ignore| !ignore.get_ref().attributes.is_empty())
+    }
+
+    fn ignoring(&self, trigger: BuiltIn, service: &str, operation: &[u8]) -> impl Iterator<Item = &Ignore> {
+        self.ignore.iter().map(Spanned::get_ref).filter(move |ignore| {
             ignore.triggers.contains(&trigger)
                 && ignore.service.matches_service(service)
                 && ignore.operation.matches(operation)
@@ -210,14 +248,11 @@ impl Rule {
     pub fn matches(&self, span: &[u8], head: &SpanHead<'_>, source: &Source) -> bool {
         self.operation.matches(head.name)
             && head.duration_ns() >= self.min_duration_ns
-            && self.attributes.iter().all(|(key, pattern)| {
-                let value = attribute::find(span, field::SPAN_ATTRIBUTES, key)
-                    .or_else(|| attribute::find(&source.resource, field::RESOURCE_ATTRIBUTES, key));
-                value
-                    .into_iter()
-                    .flat_map(attribute::with_elements)
-                    .any(|value| pattern.matches(&attribute::text(value)))
-            })
+            && self.attributes.hold(span, source, self.veil.as_deref())
+            && self
+                .veil
+                .as_ref()
+                .is_none_or(|veil| self.operation.is_any() || *veil.name(head.name, span) == *head.name)
     }
 }
 
@@ -231,25 +266,4 @@ fn duration_ns<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Er
 fn share<'de, D: Deserializer<'de>>(input: D) -> Result<Option<f64>, D::Error> {
     let share = f64::deserialize(input).ok().filter(|share| (0.0..=1.0).contains(share));
     share.map(Some).ok_or_else(|| D::Error::custom("write a share from 0 to 1, like 0.001 for 0.1%"))
-}
-
-/// TOML reads `http.route = "/"` as nested tables, so those are joined into one key again.
-fn attributes<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<(String, Pattern)>, D::Error> {
-    let mut unread: Vec<_> = BTreeMap::<String, toml::Value>::deserialize(input)?.into_iter().collect();
-    let mut conditions = Vec::new();
-    while let Some((key, value)) = unread.pop() {
-        let text = match value {
-            toml::Value::String(text) => text,
-            toml::Value::Integer(value) => value.to_string(),
-            toml::Value::Float(value) => value.to_string(),
-            toml::Value::Boolean(value) => value.to_string(),
-            toml::Value::Table(table) if !table.is_empty() => {
-                unread.extend(table.into_iter().map(|(inner, value)| (format!("{key}.{inner}"), value)));
-                continue;
-            }
-            _ => return Err(D::Error::custom(format!("attribute {key:?} must be one string, number or boolean"))),
-        };
-        conditions.push((key, text.into()));
-    }
-    Ok(conditions)
 }

@@ -9,13 +9,14 @@ use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, LOOSE_VISIT, flag};
 use backtrail_model::{Cause, Class, ClusterKey, RuleTag, Source, Text, Threshold, TraceId, Trigger};
 
+use crate::excused::Excused;
 use crate::file::BuiltIn;
 use crate::plain_names::PlainNames;
 use crate::replays::Replays;
 use crate::request::decides_outcome;
 use crate::source_redactors::SourceRedactors;
 use crate::timings::{Suspect, Timings};
-use crate::{Redactor, Rules, bucket, early, failure, failure_label, operations, routine};
+use crate::{Redactor, Rules, bucket, early, environment, failure, failure_label, operations, routine};
 
 const RECENT_TRACES: usize = 256;
 /// How long a rule rests for a trace, once an inner span has fired it. The trace's watch lasts longer.
@@ -28,6 +29,16 @@ const STILL_OPEN_RULE: &str = "still_open";
 
 fn is_stalled(flags: u8) -> bool {
     flags & (flag::STALLED | flag::TOP) == flag::STALLED
+}
+
+fn built_in(cause: &Cause) -> Option<BuiltIn> {
+    match cause.rule.as_str() {
+        FAILED_RULE => Some(BuiltIn::Failed),
+        "cancelled" => Some(BuiltIn::Cancelled),
+        ABORTED_RULE => Some(BuiltIn::Aborted),
+        STILL_OPEN_RULE => Some(BuiltIn::StillOpen),
+        _ => None,
+    }
 }
 
 /// Judges the spans of one host.
@@ -43,6 +54,7 @@ pub struct Judge {
     /// The labels, names and messages of spans for which the Rust SDK has fired, until its trigger follows. The number keeps their order.
     labels: BTreeMap<(TraceId, u64), (Text, Text, Vec<u8>)>,
     labels_made: u64,
+    excused: Excused,
     replays: Replays,
     plain_names: PlainNames,
     source_redactors: SourceRedactors,
@@ -59,6 +71,7 @@ impl Judge {
             recent: vec![None; RECENT_TRACES],
             labels: BTreeMap::new(),
             labels_made: 0,
+            excused: Excused::default(),
             replays: Replays::default(),
             plain_names: PlainNames::default(),
             source_redactors: SourceRedactors::default(),
@@ -143,7 +156,8 @@ impl Judge {
     /// The cause of a trigger from an SDK as it may leave the host, or `None` if the rules turn that trigger off. With it
     /// comes the message for [`Redactor::conceal_cause`].
     pub fn sdk_cause(&mut self, trace: TraceId, cause: &Cause) -> Option<(Cause, Vec<u8>)> {
-        if self.ignores(cause) {
+        let is_excused = |trigger| self.excused.take(trace, trigger, &cause.service, cause.operation.as_bytes());
+        if built_in(cause).is_some_and(is_excused) || self.ignores(cause) {
             return None;
         }
         let (redactor, is_spans) = (&self.rules.redact, cause.rule == FAILED_RULE);
@@ -165,14 +179,7 @@ impl Judge {
 
     /// Whether a trigger from an SDK is one of its built-in ones, for an operation where the rules turn that off.
     pub fn ignores(&self, cause: &Cause) -> bool {
-        let trigger = match cause.rule.as_str() {
-            FAILED_RULE => BuiltIn::Failed,
-            "cancelled" => BuiltIn::Cancelled,
-            ABORTED_RULE => BuiltIn::Aborted,
-            STILL_OPEN_RULE => BuiltIn::StillOpen,
-            _ => return false,
-        };
-        self.rules.ignores(trigger, &cause.service, cause.operation.as_bytes())
+        built_in(cause).is_some_and(|trigger| self.rules.ignores(trigger, &cause.service, cause.operation.as_bytes()))
     }
 
     /// Does what [`Judge::span`] would, if the span's name is enough for that, and returns whether it was. `name` must give `None`
@@ -220,7 +227,20 @@ impl Judge {
         let failed = LazyCell::new(|| *ending == Ending::Failed);
         // A failure's duration, be it a quick refusal or a timeout, says nothing of what is usual.
         let suspect = is_request.then(|| self.time_request(span, shown, source, !*failed, now_ms)).flatten();
-        let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
+        let fires = |trigger| !self.rules.ignores_span(trigger, span, head.name, source);
+        // The Rust SDK fires for its own visits, whose spans lack that flag.
+        let is_unfired = is_request && (header.flags & flag::CANCELLED != 0 || header.visit == LOOSE_VISIT);
+        if self.rules.ignores_by_attribute() {
+            let sdks = match *ending {
+                _ if header.flags & flag::FIRED != 0 => Some(BuiltIn::Failed),
+                Ending::Cancelled if is_request && !is_unfired => Some(BuiltIn::Cancelled),
+                Ending::Aborted if is_request && !is_unfired => Some(BuiltIn::Aborted),
+                _ => None,
+            };
+            if let Some(trigger) = sdks.filter(|&trigger| !fires(trigger)) {
+                self.excused.note(header.trace, trigger, &source.service, head.name);
+            }
+        }
         if header.flags & flag::FIRED != 0 && fires(BuiltIn::Failed) {
             if self.labels.len() == MOST_LABELS {
                 self.labels.retain(|&(_, number), _| number + MOST_LABELS as u64 / 2 > self.labels_made);
@@ -243,8 +263,6 @@ impl Judge {
                     && rule.failed.is_none_or(|wanted| wanted == *failed)
                     && rule.matches(span, &head, source)
             });
-            // The Rust SDK fires for its own visits, whose spans lack that flag.
-            let is_unfired = is_request && (header.flags & flag::CANCELLED != 0 || header.visit == LOOSE_VISIT);
             let is_error = rule.is_some_and(|rule| rule.class() == Class::Error);
             if is_unfired && *ending == Ending::Aborted && !is_error && fires(BuiltIn::Aborted) {
                 return Some((Class::Error, Cause { is_undecided: true, ..self.cause(ABORTED_RULE, span, source) }));
@@ -325,14 +343,16 @@ impl Judge {
         let head = SpanHead::scan_timing(span);
         let duration_ns = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS)?;
         let service = self.rules.redact.service(&source.service);
-        let name = shown.unwrap_or_else(|| self.source_redactors.get(&self.rules.redact, source).name(head.name, span));
+        let redactor = self.source_redactors.get(&self.rules.redact, source);
+        let name = shown.unwrap_or_else(|| redactor.name(head.name, span));
         let key = self.rules.redact.cluster_key.operation(&operations::borrowed_name(&name));
-        self.timings.time(&operations::borrowed_name(service.as_bytes()), key, duration_ns, counts, now_ms)
+        let service = operations::borrowed_name(service.as_bytes());
+        self.timings.time(&environment::cohort(&service, source, redactor), key, duration_ns, counts, now_ms)
     }
 
     fn may_be_slow(&self, span: &[u8], source: &Source) -> bool {
         let head = SpanHead::scan(span);
-        !self.rules.ignores(BuiltIn::Slow, &source.service, head.name) && !routine::is_prompt_probe(span, &head)
+        !self.rules.ignores_span(BuiltIn::Slow, span, head.name, source) && !routine::is_prompt_probe(span, &head)
     }
 
     /// The threshold, if the request is to fire as slow now. One that has no threshold yet waits for it.
@@ -351,7 +371,9 @@ impl Judge {
             Suspect::Over { threshold_ns } => Some(threshold_ns),
             Suspect::Early { duration_ns, key } => {
                 let Cause { service, operation, .. } = self.cause(SLOW_RULE, span, source);
-                self.timings.hold(early::Request { trace, came_ms, duration_ns, key, service, operation });
+                let redactor = self.source_redactors.get(&self.rules.redact, source);
+                let cohort = environment::cohort(&service, source, redactor).into();
+                self.timings.hold(early::Request { trace, came_ms, duration_ns, cohort, key, service, operation });
                 None
             }
         }

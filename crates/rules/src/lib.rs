@@ -5,12 +5,16 @@
 
 mod bucket;
 mod callee;
+mod conditions;
 pub mod credentials;
 mod cuts;
 mod early;
+mod environment;
 mod escapes;
+mod excused;
 mod failure;
 mod file;
+mod fleets;
 mod hidden_values;
 mod histogram;
 mod judge;

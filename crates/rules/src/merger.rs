@@ -9,6 +9,7 @@ use backtrail_model::{
     HostId, OperationKey, SavedThreshold, SavedThresholds, Sketch, Text, Threshold, ThresholdSummary, ThresholdsToSave,
 };
 
+use crate::environment::service_of;
 use crate::operations::{self, Operations};
 use crate::recent::Recent;
 use crate::spread::Spread;
@@ -170,10 +171,22 @@ impl Merger {
         }
     }
 
+    /// A stored trace names an operation under its service alone.
+    fn name_other_environments(&mut self) {
+        let unnamed = self.operations.iter_mut().filter(|(.., entry)| entry.name.is_none());
+        let unnamed =
+            unnamed.filter_map(|(cohort, key, _)| Some((cohort.clone(), Text::from(service_of(cohort)?), key)));
+        for (cohort, service, key) in Vec::from_iter(unnamed) {
+            let name = self.operations.get(&service, key).and_then(|entry| entry.name.clone());
+            self.operations.get_mut(&cohort, key).into_iter().for_each(|entry| entry.name.clone_from(&name));
+        }
+    }
+
     /// The operations that have changed since the store had them. Call it for each sync.
     pub fn to_save(&mut self, unix_ms: u64) -> ThresholdsToSave {
         let mut entries = Vec::new();
         if self.is_loaded && unix_ms.abs_diff(self.examined_ms) >= SAVE_MS {
+            self.name_other_environments();
             self.sweep(unix_ms);
             let (policy, writer) = (self.policy, self.writer);
             let unsaved = self.operations.iter_mut().filter_map(|(service, key, entry)| {

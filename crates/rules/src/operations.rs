@@ -41,6 +41,10 @@ impl<T: Default> Operations<T> {
         self.services.get(service)?.get(&operation)
     }
 
+    pub fn services(&self) -> impl Iterator<Item = &Text> {
+        self.services.keys()
+    }
+
     pub fn len_of(&self, service: &str) -> usize {
         self.services.get(service).map_or(0, Map::len)
     }

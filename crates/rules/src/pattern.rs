@@ -22,9 +22,24 @@ impl Default for Pattern {
     }
 }
 
+impl std::fmt::Display for Pattern {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.parts.join("*"))
+    }
+}
+
 impl Pattern {
     pub fn matches(&self, text: &[u8]) -> bool {
         self.matches_by(text, |a, b| a == b)
+    }
+
+    pub fn is_any(&self) -> bool {
+        self.parts.len() > 1 && self.parts.iter().all(String::is_empty)
+    }
+
+    /// Whether it matches all that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.matches(other.to_string().as_bytes())
     }
 
     /// Whether it matches the service with its namespace or without.

@@ -13,7 +13,7 @@ use crate::pattern::Pattern;
 #[serde(deny_unknown_fields)]
 pub(crate) struct Endpoint {
     #[serde(default)]
-    service: Pattern,
+    pub service: Pattern,
     #[serde(default)]
     operation: Pattern,
 }

@@ -1,6 +1,6 @@
 //! One host's request durations on their way to coordinators, and the thresholds that come back.
 
-use backtrail_model::{OperationKey, Sketch, Threshold, TraceId};
+use backtrail_model::{OperationKey, Sketch, Text, Threshold, TraceId};
 
 use crate::bucket;
 use crate::early::{Early, Request};
@@ -114,8 +114,11 @@ impl Timings {
         entry.and_then(|(key, operation)| operation.time(key, ns, counts, now_ms))
     }
 
+    /// The operation's threshold in production, or else in another environment that runs here.
     pub fn slow_ns(&self, service: &str, key: OperationKey) -> Option<u64> {
-        self.operations.get(service, key)?.slow_ns
+        let is_other = |cohort: &&Text| crate::environment::service_of(cohort) == Some(service);
+        let other = || self.operations.services().filter(is_other).find_map(|cohort| self.operations.get(cohort, key));
+        self.operations.get(service, key).or_else(other)?.slow_ns
     }
 
     pub(crate) fn hold(&mut self, request: Request) {
@@ -207,7 +210,7 @@ impl Timings {
         }
         if has_first {
             self.early.settle(|request| {
-                let slow_ns = self.operations.get(&request.service, request.key).and_then(Operation::fresh_ns);
+                let slow_ns = self.operations.get(&request.cohort, request.key).and_then(Operation::fresh_ns);
                 slow_ns.filter(|&slow_ns| request.duration_ns > slow_ns).into_iter().for_each(|ns| flag(request, ns));
                 slow_ns.is_some()
             });

@@ -390,3 +390,70 @@ fn a_response_that_ended_early_fires_by_the_side_that_was_seen_to_end_it() {
     assert_eq!(fired("[[rule]]\nname = 'all'\nsample = 1.0", cancelled, "unknown", vec![]), aborted);
     assert_eq!(fired("[[ignore]]\ntriggers = ['aborted']", cancelled, "unknown", vec![]), None);
 }
+
+fn with_fleets(own: &str, fleets: &str) -> Judge {
+    let mut judge = Judge::new(KEY);
+    judge.set_rules(Rules::parse(own).unwrap().with_fleets(&Rules::parse_fleets(fleets).unwrap()));
+    judge
+}
+
+fn request_with(name: &str, key: &str, value: &str) -> Vec<u8> {
+    [span(name, 5), attribute(9, key, (1, Bytes(value.as_bytes())))].concat()
+}
+
+#[test]
+fn a_rule_of_the_fleet_cannot_probe_what_the_hosts_own_rules_hide() {
+    let guesses = [
+        ("attributes = {card = '41*'}", request_with("pay", "card", "4111"), false),
+        ("operation = 'pay 41*'", request_with("pay 4111", "card", "4111"), false),
+        ("attributes = {'url.full' = '*=41*'}", request_with("pay", "url.full", "http://a/?card=4111"), false),
+        ("attributes = {'url.full' = '*=41*'}", request_with("pay", "url.full", "http://a/?till=4111"), true),
+        ("attributes = {email = 'a*'}", request_with("pay", "email", "ada"), true),
+    ];
+    for (condition, request, is_shown) in guesses {
+        let rule = format!("[[rule]]\nname = 'guess'\n{condition}");
+        let fires = |mut judge: Judge| judge.span(&header(1, REQUEST), &request, &source("till"), 0).is_some();
+        assert_eq!(
+            fires(with_fleets("redact = ['card']", &format!("redact = ['email']\n{rule}"))),
+            is_shown,
+            "{condition}"
+        );
+        assert!(fires(with_fleets(&format!("redact = ['card']\n{rule}"), "# None")), "{condition}");
+    }
+}
+
+#[test]
+fn a_name_leaves_only_if_both_the_host_and_the_fleet_allow_it() {
+    let shown = |own, fleets| {
+        let judge = with_fleets(own, fleets);
+        ["GET /a", "GET /b", "pay", "refund"]
+            .map(|name| *judge.redactor().name(name.as_bytes(), &span(name, 5)) == *name.as_bytes())
+    };
+    let [wide, narrow] = ["allow_names = ['GET *', 'pay']", "allow_names = ['GET /a*', 'refund']"];
+    assert_eq!([shown(wide, narrow), shown(narrow, wide)], [[true, false, false, false]; 2]);
+    assert_eq!([shown(wide, "# None"), shown("# None", wide)], [[true, true, true, false]; 2]);
+}
+
+#[test]
+fn a_change_says_what_it_reveals_and_which_tables_match_no_service() {
+    let parse = |text| Rules::parse_fleets(text).unwrap();
+    let former = parse("redact = ['user.*', 'Card']\nallow_names = ['GET *']");
+    assert!(parse("redact = ['u*', 'card']\nallow_names = ['GET /a']").reveals(&former).is_empty());
+    assert_eq!(
+        parse("redact = ['user.email', 'card']\nallow_names = ['*']").reveals(&former),
+        [r#"the key "user.*""#, r#"the name "*""#]
+    );
+    let tables = "[[rule]]\nname = 'a'\nservice = 'rates'\n[[ignore]]\nservice = 'ratse'\ntriggers = []\n[[push]]";
+    assert_eq!(parse(tables).unmatched(&["shop/rates"]), [r#"an [[ignore]] has service = "ratse""#]);
+}
+
+#[test]
+fn an_ignore_with_attributes_turns_triggers_off_only_for_the_requests_that_have_them() {
+    let ignore = "[[ignore]]\nattributes = {user_agent.original = 'probe/*'}\ntriggers = ";
+    let mut judge = judge(&format!("{ignore}['failed']"));
+    for (agent, fires) in [("probe/1", false), ("curl", true)] {
+        let request = [request_with("GET", "user_agent.original", agent), failure("")].concat();
+        assert_eq!(judge.span(&header(1, REQUEST | flag::FAILED), &request, &source("web"), 0).is_some(), fires);
+    }
+    assert!(Rules::parse(&format!("{ignore}['still_open']")).unwrap_err().to_string().starts_with("line 1: "));
+}

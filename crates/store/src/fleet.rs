@@ -93,6 +93,8 @@ pub struct Fleet {
     pub(crate) inventory: Inventory,
     #[serde(skip)]
     pub(crate) certificates: certificates::Certificates,
+    #[serde(skip)]
+    pub(crate) rules: std::sync::Arc<backtrail_model::fleet_rules::FleetRules>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -343,5 +345,6 @@ impl Fleet {
 fn golden_snapshot() {
     backtrail_golden::versioned::<(Fleet, Books, unnamed::Unnamed, Inventory, Thresholds)>("fleet-snapshot");
     backtrail_golden::versioned::<certificates::Certificates>("fleet-certificates");
+    backtrail_golden::fixed::<backtrail_model::fleet_rules::FleetRules>("fleet-rules");
     backtrail_golden::fixed::<unaccounted::Unaccounted>("fleet-unaccounted");
 }

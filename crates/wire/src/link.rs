@@ -160,6 +160,9 @@ pub struct Hello {
     pub copy_ends_at_ms: Option<u64>,
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub lineage: Lineage,
+    /// The serial of the fleet's rules that it has. An agent that gives `None` does not know [`ToAgent::Rules`].
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub rules_serial: Option<u64>,
     /// It knows [`ToAgent::KeepStay`].
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub keeps_stays: bool,
@@ -508,6 +511,9 @@ pub enum ToAgent {
     /// What the coordinator knows of the store, signed. The agent keeps it unread, for coordinators that start later.
     #[serde(serialize_with = "backtrail_model::version::Since::<11>::variant")]
     Memo(Bytes),
+    /// Follows the `Welcome` if the host has earlier ones, and is sent again when they change.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Rules(Arc<backtrail_model::fleet_rules::FleetRules>),
     /// The agent keeps it on disk, and tells every other link of it.
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     KeepStay(Box<crate::stays::KeptStay>),

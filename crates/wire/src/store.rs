@@ -230,6 +230,9 @@ pub struct Vitals {
     /// The [`Succession::id`] with which it last got [`Synced::running`].
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub succeeded_id: Option<u64>,
+    /// The serial of the fleet's rules that it has.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub rules_serial: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -280,6 +283,9 @@ pub struct Synced {
     /// Once with each succession: the visits that [`Sync::running`] has listed.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub running: Vec<RunningVisit>,
+    /// The fleet's rules, if the coordinator has earlier ones.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub rules: Option<Arc<backtrail_model::fleet_rules::FleetRules>>,
 }
 
 /// The median of the wall clocks of a coordinator's hosts.

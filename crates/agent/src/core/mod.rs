@@ -401,6 +401,7 @@ impl Agent {
             ToAgent::Ping => self.links[link].pings += 1,
             ToAgent::Pong
             | ToAgent::Memo(_)
+            | ToAgent::Rules(_)
             | ToAgent::Beat { .. }
             | ToAgent::HeardOf { .. }
             | ToAgent::Reported { .. } => {}

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
+use backtrail_model::fleet_rules::HeldRules;
 use backtrail_model::version::Build;
 use backtrail_model::{Class, HostInfo, HostStatus, OpenTriggers, PendingTrigger, RefusedTriggers, TraceId};
 use backtrail_wire::link::{FormerStatus, Goodbye, Hello, Lineage, ToCoordinator};
@@ -28,6 +29,7 @@ pub struct Reports {
     pub stays: super::kept_stays::KeptStays,
     /// `hello` may no longer be right.
     pub info_stale: bool,
+    rules: Option<HeldRules>,
     /// The last status that was sent, when, and on which link.
     status: HostStatus,
     status_ms: Option<u64>,
@@ -90,6 +92,7 @@ impl Agent {
             dropped_records: self.totals.dropped_records,
             build: Some(Build::THIS),
             means_to_stay: self.stopping.is_none(),
+            rules: self.reports.rules,
         }
     }
 
@@ -183,6 +186,11 @@ impl Agent {
         self.commit();
     }
 
+    /// Says which rules are in force. Coordinators send the fleet's rules only to an agent that does.
+    pub fn report_rules(&mut self, rules: HeldRules) {
+        (self.reports.rules, self.reports.info_stale) = (Some(rules), true);
+    }
+
     /// Call it before any link is up.
     pub fn set_lineage(&mut self, lineage: Lineage) {
         self.reports.hello.lineage = lineage;
@@ -216,6 +224,7 @@ impl Agent {
             copy_ends_at_ms: self.totals.copy_ends_ms,
             lineage: self.reports.hello.lineage,
             keeps_stays: true,
+            rules_serial: self.reports.rules.map(|rules| rules.fleet_serial),
         };
         if hello != self.reports.hello {
             self.reports.hello = hello;

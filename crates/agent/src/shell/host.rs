@@ -10,10 +10,10 @@ use backtrail_wire::uplink::Sender;
 
 use super::beat::Beat;
 use super::drain::Drain;
+use super::host_rules::HostRules;
 use super::kept_file::KeptFiles;
 use super::mesh::{Event, Mesh};
 use super::progress_file::ProgressFile;
-use super::rules_file::RulesFile;
 use super::tier_file::TierFile;
 use super::told::Told;
 use crate::core::FETCHED_TOGETHER;
@@ -31,7 +31,7 @@ pub struct Host {
     tier_file: TierFile,
     kept: KeptFiles,
     pub progress: ProgressFile,
-    pub rules: Option<RulesFile>,
+    pub rules: HostRules,
     /// A coordinator has said that the pool needs a new epoch.
     pub is_superseded: bool,
     /// A coordinator or the store has heard of more than the pool has, or the hypervisor tells of a restore. Nothing more is sent
@@ -54,7 +54,7 @@ impl Host {
         tier_file: TierFile,
         kept: KeptFiles,
         progress: ProgressFile,
-        rules: Option<RulesFile>,
+        rules: HostRules,
     ) -> Self {
         agent.set_tier(tier_file.saved.clone());
         agent.restore_stays(&kept.stays.read(), super::now());
@@ -196,6 +196,7 @@ impl Host {
                 self.agent.output(place).push(ToCoordinator::Memo(self.kept.memo.read()));
             }
             Event::Message(ToAgent::Memo(memo)) => self.kept.memo.save(memo),
+            Event::Message(ToAgent::Rules(rules)) => self.rules.take_fleets(&rules, &mut self.agent),
             Event::Down => self.agent.link_down(now, place),
             Event::Message(ToAgent::Rejected(reason)) => {
                 throttled!(error, ?reason, "a coordinator rejects this agent");
@@ -273,12 +274,7 @@ impl Host {
         }
         self.tier_file.save(self.agent.tier());
         self.progress.rewrite();
-        if let Some(rules) = self.rules.as_mut().and_then(RulesFile::reload) {
-            match rules.map(|rules| self.agent.set_rules(rules)) {
-                Ok(()) => tracing::info!("the rules were reloaded"),
-                Err(error) => tracing::error!("the old rules stay in force: {error:#}"),
-            }
-        }
+        self.rules.reload(&mut self.agent);
         if now.ms >= self.warned.1 + WARNING_MS {
             self.warn_of_losses(now);
         }

@@ -109,7 +109,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
             mesh.links.len() as u64,
             silent_links as u64,
             mesh.relayed() as u64,
-            host.rules.as_ref().is_some_and(|rules| rules.is_rejected).into(),
+            host.rules.held().is_own_rejected.into(),
             agent.pool_version().0.into(),
         ];
         gauges.iter().zip(levels).for_each(|(gauge, level)| gauge.set(level as i64));

@@ -6,6 +6,7 @@ mod dial;
 mod drain;
 mod exporters;
 mod host;
+mod host_rules;
 mod http;
 mod kept_file;
 mod light;
@@ -41,13 +42,13 @@ use backtrail_otlp::Intake;
 use beat::Rhythm;
 use drain::Drain;
 use host::Host;
+use host_rules::HostRules;
 use kept_file::KeptFiles;
 use lineage_file::LineageFile;
 use mesh::Mesh;
 use naming::Naming;
 use pace::Pace;
 use progress_file::ProgressFile;
-use rules_file::RulesFile;
 use rustix::time::{ClockId, clock_gettime};
 use tier_file::TierFile;
 use tokio::signal::unix::{SignalKind, signal};
@@ -189,9 +190,7 @@ async fn open(config: &Config, node: &Node, trail_key: TrailKey) -> anyhow::Resu
 
 fn open_in(memory: Memory, config: &Config, node: &Node, trail_key: TrailKey) -> anyhow::Result<Host> {
     let (seeds, in_data_dir) = (&config.coordinators, || format!("--data-dir {}", config.data_dir.display()));
-    let state_dir = config.node.host_key_dir.as_deref();
-    let rules = config.rules.clone().map(|path| RulesFile::open(path, &config.data_dir, state_dir));
-    let (rules_file, rules) = rules.transpose()?.unzip();
+    let rules = HostRules::open(config, &node.name)?;
     let boot = std::fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the kernel's boot ID")?;
     let settings = Settings {
         name: node.name.as_str().into(),
@@ -217,11 +216,11 @@ fn open_in(memory: Memory, config: &Config, node: &Node, trail_key: TrailKey) ->
         Some(Unusable::Absent) => {}
         Some(reason) => tracing::warn!(%reason, "started a new pool"),
     }
-    rules.into_iter().for_each(|rules| agent.set_rules(rules));
+    rules.apply(&mut agent);
     let drain = Drain::open(&config.data_dir, &node.name, trail_key, &mut agent, &now).with_context(in_data_dir)?;
     let tier_file = TierFile::open(&config.data_dir, seeds);
     let kept = KeptFiles::open(config, &node.name);
-    Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), tier_file, kept, progress, rules_file))
+    Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), tier_file, kept, progress, rules))
 }
 
 /// Why the agent stops.

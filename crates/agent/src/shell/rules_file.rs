@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use backtrail_node::certificates::write_private;
 use backtrail_rules::Rules;
+use xxhash_rust::xxh3::xxh3_64;
 
 const COPY: &str = "last-good-rules";
 
@@ -19,6 +20,8 @@ pub struct RulesFile {
     seen: Option<Result<String, String>>,
     /// The file has a mistake, and earlier rules are in force.
     pub is_rejected: bool,
+    /// Of the text that is in force.
+    pub good_hash: u64,
 }
 
 fn lasting_copy(path: &Path, state_dir: Option<&Path>) -> PathBuf {
@@ -39,10 +42,13 @@ impl RulesFile {
     /// Returns the rules to start with.
     pub fn open(path: PathBuf, data_dir: &Path, state_dir: Option<&Path>) -> anyhow::Result<(Self, Rules)> {
         let lasting = lasting_copy(&path, state_dir);
-        let mut file = Self { path, copies: [data_dir.join(COPY), lasting], seen: None, is_rejected: false };
+        let mut file =
+            Self { path, copies: [data_dir.join(COPY), lasting], seen: None, is_rejected: false, good_hash: 0 };
         let rules = file.reload().expect("it has not been read before").or_else(|error| {
             let copy = file.copies.iter().find_map(|copy| std::fs::read_to_string(copy).ok()).unwrap_or_default();
-            let Some(Ok(rules)) = copy.strip_prefix(&heading(&file.path)).map(Rules::parse) else { return Err(error) };
+            let text = copy.strip_prefix(&heading(&file.path)).unwrap_or_default();
+            let Ok(rules) = Rules::parse(text) else { return Err(error) };
+            file.good_hash = xxh3_64(text.as_bytes());
             tracing::error!("the last good rules stay in force: {error:#}");
             Ok(rules)
         })?;
@@ -59,6 +65,7 @@ impl RulesFile {
         let rules = text.map_err(anyhow::Error::msg).and_then(|text| {
             let rules = Rules::parse(&text)?;
             self.save(&text);
+            self.good_hash = xxh3_64(text.as_bytes());
             Ok(rules)
         });
         self.is_rejected = rules.is_err();

@@ -11,6 +11,7 @@ mod keep;
 mod matched;
 pub mod rates;
 pub mod remove_host;
+pub mod rules;
 pub mod search;
 pub mod status;
 mod text;

@@ -164,6 +164,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     write!(out, "{}", super::certificates::warnings(&certificates?, &cluster, &fleet, most)?)?;
     writeln!(out, "{}", hosts(Vec::deserialize(&fleet["hosts"])?, most))?;
     write!(out, "{}", super::uncounted::show(&uncounted, most))?;
+    write!(out, "{}", super::rules::status(&client, most).await?)?;
     if fleet["roster_confirmed"] == false {
         writeln!(out, "{}\n", super::inventory::UNCONFIRMED)?;
     }

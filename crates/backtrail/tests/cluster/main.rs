@@ -15,6 +15,7 @@ mod local;
 mod lost_entries;
 mod oncall;
 mod related;
+mod rules;
 mod support;
 mod thresholds;
 mod tier;

@@ -8,6 +8,7 @@ mod inquiries;
 mod memos;
 mod names;
 mod report;
+mod rules;
 mod tick;
 mod turns;
 mod unheard;
@@ -65,6 +66,7 @@ pub struct Coordinator {
     names: Names,
     memos: memos::Memos,
     ancestry: crate::ancestry::Ancestry,
+    rules: rules::Rules,
     newcomers: crate::fleet::Newcomers,
     latecomers: crate::fleet::Latecomers,
     answers: Option<inquiries::AnswerSink>,
@@ -88,6 +90,7 @@ impl Coordinator {
             names: Names::default(),
             memos: Default::default(),
             ancestry: Default::default(),
+            rules: Default::default(),
             newcomers: Default::default(),
             latecomers: crate::fleet::Latecomers::new(settings.sealer),
             answers: None,
@@ -244,6 +247,8 @@ impl Coordinator {
         self.common.routes.load(synced.lessons.lessons, self.common.now);
         self.commits.note_sync(self.common.now - self.report.sent_at());
         self.report.lessons_read = synced.lessons.read_version;
+        self.rules.take(synced.rules, &mut self.common.fleet);
+        self.report.rules_serial = self.rules.serial();
         self.report.holds_back_refusals = synced.is_behind_with_refusals;
         if std::mem::replace(&mut self.common.cluster_version, cluster_version) < cluster_version {
             self.common.fleet.broadcast(&ToAgent::ClusterVersion(cluster_version));

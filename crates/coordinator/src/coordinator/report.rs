@@ -37,6 +37,7 @@ pub(crate) struct Report {
     manual_taken: BTreeSet<TriggerId>,
     pub lessons_read: u64,
     pub succeeded_id: Option<u64>,
+    pub rules_serial: u64,
     /// The store has no room for refusals, so statuses go without them and their hosts repeat them.
     pub holds_back_refusals: bool,
     is_in_flight: bool,
@@ -145,6 +146,7 @@ impl Report {
             tier: tier.clone(),
             thresholds: thresholds(),
             lessons_read: self.lessons_read,
+            rules_serial: self.rules_serial,
             awaited_since_unix_ms: common.rounds.awaited_hosts(fleet).map(dated).collect(),
             succeeded_id: self.succeeded_id,
             watched_rounds: common.rounds.watched(),

@@ -31,6 +31,7 @@ mod reasons;
 mod restores;
 mod rig;
 mod routes;
+mod rules;
 mod rulings;
 mod scaling;
 mod settling;

@@ -125,6 +125,7 @@ impl Dispatcher {
             succession,
             clock_step: Default::default(),
             late_stays: fleet.late_stays.all(),
+            rules: (sync.vitals.rules_serial < fleet.rules.serial).then(|| fleet.rules.clone()),
             watched_rounds: self.sealers.watched_rounds.clone().into_iter().collect(),
         }
     }

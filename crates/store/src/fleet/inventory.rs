@@ -70,6 +70,11 @@ impl Fleet {
             }
             Declaration::RosterConfirmed => self.excuse(HostId::of(RosterEntry::UNCONFIRMED)),
             Declaration::Inventory(names) => self.take_inventory(names, unix_ms),
+            Declaration::Rules(change) => {
+                if let Some(rules) = self.rules.changed(change, unix_ms) {
+                    self.rules = rules.into();
+                }
+            }
         }
     }
 

@@ -40,6 +40,7 @@ impl Fleet {
             api: self.books.correct(API, self.api),
             unregistered_pools: self.unregistered_pools(unix_ms).collect(),
             lost_traces: self.books.lost_traces,
+            rules: self.rules.clone(),
             ..backtrail_api::Fleet::default()
         };
         self.show_inventory(&mut view);

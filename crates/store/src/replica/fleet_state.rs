@@ -28,7 +28,7 @@ impl FleetState {
             (self, None::<FormerLayout>, None::<UnzonedLayout>);
         let parts = (fleet, former, &fleet.books, unzoned, &fleet.books.unnamed, layout, &fleet.inventory, thresholds);
         let parts = (parts, &fleet.certificates, fleet.books.lost_traces, reigns);
-        let parts = (parts, &fleet.books.unaccounted, memo_key);
+        let parts = (parts, &fleet.books.unaccounted, memo_key, &fleet.rules);
         version.stamp(&parts).expect("the state holds only what its entries held")
     }
 
@@ -49,6 +49,7 @@ impl FleetState {
             let reigns = next_part(&mut rest)?;
             fleet.books.unaccounted = next_part(&mut rest)?;
             let memo_key = next_part(&mut rest)?;
+            fleet.rules = next_part(&mut rest)?;
             Ok((Self { fleet, thresholds, layout, version: version.max(Version::FIRST), memo_key }, reigns))
         };
         version.scope(read).map_err(io::Error::other)
@@ -71,6 +72,8 @@ fn a_snapshot_keeps_what_an_operator_has_declared() {
     state.fleet.declare(crate::fleet::Declaration::Inventory(["a".into()].into()), 0);
     state.fleet.declare(crate::fleet::Declaration::RosterInDoubt, 0);
     state.fleet.books.unaccounted.note_entry(false, 1);
+    let change = backtrail_model::fleet_rules::RulesChange { replaces: 0, text: "redact = ['a']".into() };
+    state.fleet.declare(crate::fleet::Declaration::Rules(change), 0);
     state.memo_key = Some([7; _]);
     let (kept, _) = FleetState::decode(&state.encode(&Reigns::default())).unwrap();
     assert_eq!((kept.fleet, kept.memo_key), (state.fleet, state.memo_key));

@@ -75,6 +75,9 @@ pub struct Host {
     /// When the oldest late work came that it has yet to see stored.
     pub unstored_ms: Option<u64>,
     pub is_rejected: bool,
+    /// `None` for an agent of 0.7.0.
+    pub rules_serial: Option<u64>,
+    pub rules_heard: Vec<u64>,
     pub has_evicted: bool,
     /// It was told that a revision has all its records.
     pub believes_stored: bool,
@@ -220,6 +223,7 @@ impl Rig {
             ToAgent::LostEntries(lost) => host.lost_entries.push(lost),
             ToAgent::Follow(wanted) => host.followed_since_ms = Some(wanted.since_ms),
             ToAgent::Shares(shares) => host.shares = shares,
+            ToAgent::Rules(rules) => host.rules_heard.push(rules.serial),
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}
         }

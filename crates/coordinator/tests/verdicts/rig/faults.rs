@@ -32,6 +32,7 @@ impl Rig {
             copy_ends_at_ms,
             lineage,
             keeps_stays: true,
+            rules_serial: self.hosts[host].rules_serial,
         };
         self.send(host, ToCoordinator::Hello(Box::new(hello)));
         self.send(host, ToCoordinator::Stays(self.hosts[host].kept_stays.clone()));

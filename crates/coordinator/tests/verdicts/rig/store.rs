@@ -70,6 +70,7 @@ impl Rig {
                     named: Vec::new(),
                     late_stays: Vec::new(),
                     running: Vec::new(),
+                    rules: None,
                     clock_step: Default::default(),
                     watched_rounds: self.watched_rounds.clone().into_iter().collect(),
                     lessons: LessonPage {

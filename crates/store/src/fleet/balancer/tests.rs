@@ -33,6 +33,7 @@ impl Rig {
                 watched_rounds: 0..0,
                 thresholds: Default::default(),
                 lessons_read: 0,
+                rules_serial: 0,
                 awaited_since_unix_ms: Vec::new(),
                 goodbyes: Vec::new(),
                 sealer: 0,
