@@ -1,6 +1,19 @@
 # The defaults are for 2,000 hosts at 1.5 million requests a second, and a storm in which 5% of those are flagged.
 
 image: backtrail:0.7.0
+# Such as [{name: registry}].
+imagePullSecrets: []
+# For every pod.
+podAnnotations: {}
+
+# The fleet's rules, as TOML: see docs/triggers.md. The `inventory` pod sets them each time that it starts, and is unready until
+# it has. They add to the rules.toml in the secret `agent`. With none, the chart leaves the fleet's rules as they are.
+rules: ""
+# Whether `rules` may stop hiding something that the present rules hide. Set it for one upgrade only.
+confirmRules: false
+
+# For the Prometheus Operator. The labels are those by which your Prometheus selects its PodMonitors.
+podMonitor: {enabled: false, labels: {}}
 
 # Required: the pods that may send OTLP, as a NetworkPolicy's peers. Each of them can forge spans, and a pod that is left
 # out loses its own. [{namespaceSelector: {}}] lets every pod in, and [] none.
@@ -35,6 +48,8 @@ store:
   # Set it if you apply the output of `helm template`, which cannot see the installed disks' size.
   disk: ""
   storageClass: ""
+  # An OTLP/HTTP endpoint that gets every stored trace. Put any `forward-header` in the secret's store.toml.
+  forwardTo: ""
 
 # Whether coordinators and store nodes must spread evenly over the zones. Turn it off only if the nodes have no zone
 # labels, since their pods would then never be placed. After the install, a store's pods are spread as far as their disks allow.

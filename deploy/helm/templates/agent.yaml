@@ -5,8 +5,9 @@ spec:
   selector: {matchLabels: {app: backtrail-agent}}
   updateStrategy: {rollingUpdate: {maxUnavailable: 5%}}
   template:
-    metadata: {labels: {app: backtrail-agent}}
+    metadata: {labels: {app: backtrail-agent}, annotations: {{ toJson .Values.podAnnotations }} }
     spec:
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       serviceAccountName: agent
       # A node that shuts down stops its critical pods last, so the agent outlives the applications.
       priorityClassName: system-node-critical

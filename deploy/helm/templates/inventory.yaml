@@ -1,19 +1,23 @@
 {{- $labels := list }}
 {{- range $key, $value := .Values.agent.nodeSelector }}{{ $labels = append $labels (printf "%s=%s" $key $value) }}{{ end }}
 # Every 10 s, removes the hosts whose Node has been deleted. With `inventory`, it also declares that the agents' nodes
-# are the fleet's hosts. See docs/inventory.md.
+# are the fleet's hosts. See docs/inventory.md. With `rules`, it sets those once.
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: inventory}
 spec:
   replicas: 1
+  # An earlier pod must not set its rules after a later one has.
+  strategy: {type: RollingUpdate, rollingUpdate: {maxSurge: 0, maxUnavailable: 1}}
   selector: {matchLabels: {app: backtrail-inventory}}
   template:
     metadata:
       labels: {app: backtrail-inventory}
       # Its emptyDir would otherwise keep the Cluster Autoscaler from removing its node.
-      annotations: {cluster-autoscaler.kubernetes.io/safe-to-evict: "true"}
+      {{- $own := dict "cluster-autoscaler.kubernetes.io/safe-to-evict" "true" "checksum/rules" (sha256sum .Values.rules) }}
+      annotations: {{ merge $own .Values.podAnnotations | toJson }}
     spec:
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       serviceAccountName: inventory
       nodeSelector: {kubernetes.io/os: linux}
       enableServiceLinks: false
@@ -21,6 +25,7 @@ spec:
       securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400}
       volumes:
         - {name: scratch, emptyDir: {}}
+        - {name: rules, configMap: {name: rules}}
         - name: credentials
           secret: {secretName: store, defaultMode: 0440, items: [{key: ca.pem, path: ca.pem}, {key: api.token, path: api.token}]}
       containers:
@@ -41,18 +46,33 @@ spec:
                 {{- if .Values.inventory }}
                 nodes -G --data-urlencode "labelSelector=$NODES" | backtrail inventory --set - --kubernetes
                 {{- end }}
+                {{- if .Values.rules }}
+                [ -e "$TMPDIR/set" ] || { backtrail rules --set "$RULES" {{- if .Values.confirmRules }} --confirm{{ end }} && : >"$TMPDIR/set"; }
+                {{- end }}
                 sleep 10
               done
+          {{- if .Values.rules }}
+          readinessProbe: {exec: {command: [sh, -c, "test -e /tmp/set"]}}
+          {{- end }}
           resources: {requests: {cpu: 10m, memory: 64Mi}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env:
             # The nodes on which the agent's DaemonSet runs.
             - {name: NODES, value: {{ join "," $labels | quote }} }
             - {name: API, value: "https://kubernetes.default.svc/api/v1"}
+            - {name: RULES, value: /rules/rules.toml}
             - {name: TMPDIR, value: /tmp}
             - {name: BACKTRAIL_URL, value: "https://web.{{ .Release.Namespace }}.svc:7431"}
             - {name: BACKTRAIL_CREDENTIALS, value: /etc/backtrail}
-          volumeMounts: [{name: credentials, mountPath: /etc/backtrail, readOnly: true}, {name: scratch, mountPath: /tmp}]
+          volumeMounts:
+            - {name: credentials, mountPath: /etc/backtrail, readOnly: true}
+            - {name: rules, mountPath: /rules, readOnly: true}
+            - {name: scratch, mountPath: /tmp}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: rules}
+data: {rules.toml: {{ toJson .Values.rules }} }
 ---
 apiVersion: v1
 kind: ServiceAccount

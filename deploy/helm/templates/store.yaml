@@ -1,6 +1,7 @@
 {{- $store := .Values.store }}
 {{- $flags := list }}
 {{- with $store.retentionHours }}{{ $flags = list (printf "--retention=%dh" (int .)) }}{{ end }}
+{{- with $store.forwardTo }}{{ $flags = append $flags (print "--forward-to=" .) }}{{ end }}
 {{- $mounts := list (dict "name" "data" "mountPath" "/var/lib/backtrail") }}
 {{- /* The sizing formula of docs/performance.md, in GiB. */}}
 {{- $bytes := mulf $store.tracesPerSecond $store.bytesPerTrace (default 72 $store.retentionHours) 3600 1.6 }}
