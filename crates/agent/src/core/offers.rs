@@ -7,9 +7,12 @@ use super::Agent;
 use super::behind::LAST_CHANCE_MS;
 use super::links::Links;
 use super::pin::{Asked, Offered, Pending, Phase, Pin, Timer};
+use super::triggers::LATER_RETRY_MS;
 use super::watch::LateLoss;
 
 const LONGEST_LATE_MS: u64 = 15_000;
+/// An overloaded coordinator drops offers that it has no room to keep, so one is repeated after this long in any case.
+const LONGEST_UNANSWERED_MS: u64 = 120_000;
 
 impl Pending {
     fn offer(&mut self, id: TriggerId) -> OfferReason {
@@ -51,9 +54,13 @@ impl Links {
         {
             return Standing::Unheeded { second, leaves };
         }
+        // A link loses nothing, so a repeat would only add to the coordinator's queue.
+        let is_only_behind = link.is_overloaded(now_ms)
+            && (pin.informed.has(place) && !pin.is_late_work())
+            && now_ms < offered.at_ms + LONGEST_UNANSWERED_MS;
         let is_in_hand = match offered.answered {
             true => pin.subscription(place).is_some(),
-            false => !has_ended(Timer::Retry) && !self.is_passed_over(link),
+            false => (is_only_behind || !has_ended(Timer::Retry)) && !self.is_passed_over(link),
         };
         match link.is_live() && is_in_hand && !(is_leaving && has_ended(Timer::Move)) {
             true => Standing::Stands { link: place, is_leaving },
@@ -138,6 +145,7 @@ impl Agent {
             Standing::Stands { is_leaving, .. } if pin.pending.iter().all(|pending| pending.offered) => {
                 return pin
                     .due_ms(if is_leaving { Timer::Move } else { Timer::Retry })
+                    .map(|due_ms| if due_ms <= now_ms { now_ms + LATER_RETRY_MS } else { due_ms })
                     .into_iter()
                     .chain(second_ms)
                     .min();

@@ -33,6 +33,7 @@ const WANTED_DELAY: Micros = millis(1_500);
 const STUMBLE: Micros = millis(500);
 /// A coordinator that gives traces to its peers keeps this much work. It must still seal the others, in case a host has died.
 const KEPT: Micros = millis(3_000);
+const FEW_TRACES: u64 = 200;
 /// An excess is worked off in about this time.
 const SETTLES_IN: Micros = millis(2_000);
 /// A *flood* begins once traces would take this long beyond that wait, and so many have waited for longer than a stall lasts.
@@ -144,6 +145,7 @@ pub(crate) struct Capacity {
     limited: Spell,
     shed_at: Instant,
     paused_at: Instant,
+    crawled_at: Instant,
     /// Those of each recent period, newest first.
     shares: [Shares; HEARD_IN_PERIODS],
     /// More traces come than it has the capacity for.
@@ -167,6 +169,7 @@ impl Default for Capacity {
             limited: Spell::default(),
             shed_at: LONG_AGO,
             paused_at: LONG_AGO,
+            crawled_at: LONG_AGO,
             shares: Default::default(),
             is_exceeded: false,
         }
@@ -264,6 +267,13 @@ impl Capacity {
         let room = if is_short { room.min(IN_A_FLOOD.1 * self.per_s) } else { f64::INFINITY };
         shares.kept = self.share_to_keep(load, now);
         shares.wanted = share_of(room - other, own).min(shares.slow).min(shares.kept);
+        // So few traces fill no window and show no rate. If their hosts answer late all the same, a peer may do better.
+        if windows.0.are_hosts_very_late() && load.traces < FEW_TRACES {
+            self.crawled_at = now;
+        }
+        if now - self.crawled_at < PROBED_FOR {
+            shares.wanted = shares.wanted.min(Share::of(LEAST_SHARE));
+        }
         if now - self.measured_at < NO_ROOM_FOR {
             shares.wanted = shares.wanted.min(Share::NEARLY_ALL);
         }

@@ -28,6 +28,8 @@ pub(super) struct Balancer {
     clock_ms: u64,
     synced_ms: u64,
     round_ms: u64,
+    /// Another leader's table stands until then, by when every coordinator has told this one of its hosts.
+    adopted_until_ms: u64,
     members: BTreeMap<Identity, Member>,
     tier: Arc<Tier>,
 }
@@ -59,7 +61,7 @@ impl Balancer {
             self.round_ms = clock_ms + ROUND_MS;
             self.members.retain(|_, member| clock_ms - member.heard_ms < LISTED_MS);
         }
-        if is_due || is_new {
+        if (is_due || is_new) && clock_ms >= self.adopted_until_ms {
             self.publish(unix_ms);
         }
         self.tier.clone()
@@ -72,7 +74,7 @@ impl Balancer {
             (identity.clone(), Member { hosts, delay_ms: vitals.delay_ms, heard_ms: self.clock_ms })
         };
         self.members = vitals.tier.members.iter().map(adopted).collect();
-        self.tier = vitals.tier.clone();
+        (self.tier, self.adopted_until_ms) = (vitals.tier.clone(), self.clock_ms + SYNC_MS);
     }
 
     /// As [`RELIEVED_AFTER_MS`](backtrail_model::tier::RELIEVED_AFTER_MS) defines it.
