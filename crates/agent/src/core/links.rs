@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use backtrail_model::tier::{FULL_WEIGHT, RELIEVED_AFTER_MS, Tier, claim};
 use backtrail_model::{HostId, Rank, TraceId};
-use backtrail_wire::link::{RollCall, Shares, ToAgent, ToCoordinator};
+use backtrail_wire::link::{RollCall, Share, Shares, ToAgent, ToCoordinator};
 
 use super::pin::{Offered, Pin, Subscription};
 use super::window::Window;
@@ -169,6 +169,11 @@ impl Links {
     /// refusal from a second would end the triggers that the first is storing. Otherwise a trace that its owner does not want goes
     /// to the best coordinator with room.
     pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, now_ms: u64) -> Option<usize> {
+        self.owner_at(pin.map_or(Rank::Slow, |pin| pin.rank), trace, pin, now_ms)
+    }
+
+    /// An error that its owner would refuse may also go to a coordinator that sheds only slow traces.
+    pub fn owner_at(&self, own_rank: Rank, trace: TraceId, pin: Option<&Pin>, now_ms: u64) -> Option<usize> {
         let starting = self.starting_until_ms(now_ms).is_some();
         let usable = self.iter().enumerate().filter(|(_, link)| link.is_live() || starting && !link.has_ended);
         let rank = |&(place, link): &(usize, &Link)| {
@@ -180,7 +185,9 @@ impl Links {
         if best.1.shares.wanted.has(trace) || matches!(rank(&best), (_, _, true, ..) | (.., true, _)) {
             return Some(best.0);
         }
-        let roomy = usable.filter(|(_, link)| link.shares.has_room() && link.weight > 0 && !link.draining);
+        let is_refused_error = own_rank == Rank::Error && !best.1.shares.errors.has(trace);
+        let has_room = |link: &Link| link.shares.has_room() || is_refused_error && link.shares.errors >= Share::ALL;
+        let roomy = usable.filter(|(_, link)| has_room(link) && link.weight > 0 && !link.draining);
         Some(roomy.max_by_key(rank).unwrap_or(best).0)
     }
 
@@ -203,7 +210,8 @@ impl Links {
     pub fn has_lost(&self, link: &Link, trace: TraceId) -> bool {
         let mut others = self.iter().filter(|other| other.is_live() && !other.draining && other.weight > 0);
         match link.weight {
-            0 => others.next().is_some(),
+            // In a starved tier every sync is late, and each coordinator loses its weight in turn.
+            0 => others.next().is_some() && self.patience_ms() == 0,
             _ => !link.shares.kept.has(trace) && others.any(|other| other.shares.has_room()),
         }
     }
@@ -289,7 +297,8 @@ impl Agent {
     }
 
     pub(super) fn relieve_coordinators(&mut self) {
-        let has_relief = self.links.iter().any(|link| link.is_live() && link.weight > 0);
+        let has_relief =
+            self.links.iter().any(|link| link.is_live() && link.weight > 0) && self.links.patience_ms() == 0;
         for link in self.links.iter_mut().filter(|link| link.up) {
             let due_ms = link.weightless_ms.unwrap_or(link.up_since_ms) + RELIEVED_AFTER_MS;
             let is_relieved = has_relief && link.weight == 0 && due_ms <= self.now.ms;

@@ -38,7 +38,7 @@ impl Agent {
         if self.links.iter().all(|link| link.shares.has_room()) {
             return false;
         }
-        let (rank, owner) = (cause.rank(class), self.links.owner(trace, None, self.now.ms));
+        let (rank, owner) = (cause.rank(class), self.links.owner_at(cause.rank(class), trace, None, self.now.ms));
         let Some(shares) = owner.map(|link| self.links[link].shares) else { return cause.is_baseline() };
         let is_taken_up = || self.pins.get(hash).is_some() || self.ending(hash).is_some() || self.was_called(hash);
         // No slow trace has a turn while errors are refused.

@@ -5,6 +5,7 @@
 //! Every trace that it has is charged whole, so the packs that fall due in five seconds count now.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use backtrail_model::{Rank, TraceId};
 use backtrail_wire::link::{Share, Shares};
@@ -26,6 +27,8 @@ const NO_ROOM_FOR: Micros = millis(3_000);
 /// The capacity is taken to grow by this share in each second in which no work waits. An excess shows only an export delay
 /// later, so it grows slowly for the first [`PROBED_FOR`].
 const GROWTH: (f64, f64) = (0.04, 0.12);
+/// While traces are refused, it returns this quickly to a rate that it has lately shown.
+const RECOVERY: f64 = 0.5;
 const PROBED_FOR: Micros = millis(10_000);
 /// Beyond its wait for a first export, a trace should take this long. Further ones go to a peer that has room.
 const WANTED_DELAY: Micros = millis(1_500);
@@ -33,7 +36,7 @@ const WANTED_DELAY: Micros = millis(1_500);
 const STUMBLE: Micros = millis(500);
 /// A coordinator that gives traces to its peers keeps this much work. It must still seal the others, in case a host has died.
 const KEPT: Micros = millis(3_000);
-const FEW_TRACES: u64 = 200;
+const FEW_TRACES: u64 = 100;
 /// An excess is worked off in about this time.
 const SETTLES_IN: Micros = millis(2_000);
 /// A *flood* begins once traces would take this long beyond that wait, and so many have waited for longer than a stall lasts.
@@ -50,7 +53,7 @@ const ERRORS_LASTING: Micros = millis(7_000);
 /// The traces of this share show how many there are in all.
 const LEAST_SHARE: f64 = 1.0 / 64.0;
 /// A trace of a class that is being shed is refused once it has waited this long in a queue.
-pub(crate) const LONGEST_WAIT_IN_A_FLOOD: Micros = millis(1_500);
+const LONGEST_WAIT_IN_A_FLOOD: Micros = millis(1_500);
 
 /// What a coordinator is short of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -145,6 +148,10 @@ pub(crate) struct Capacity {
     limited: Spell,
     shed_at: Instant,
     paused_at: Instant,
+    /// A trace that has waited since before then did not come with the present flood, and is only delayed.
+    flood_from: Instant,
+    /// The highest rate of the last minute or so.
+    best_per_s: f64,
     crawled_at: Instant,
     /// Those of each recent period, newest first.
     shares: [Shares; HEARD_IN_PERIODS],
@@ -169,6 +176,8 @@ impl Default for Capacity {
             limited: Spell::default(),
             shed_at: LONG_AGO,
             paused_at: LONG_AGO,
+            flood_from: LONG_AGO,
+            best_per_s: 0.0,
             crawled_at: LONG_AGO,
             shares: Default::default(),
             is_exceeded: false,
@@ -195,6 +204,17 @@ impl Capacity {
     /// The highest rank whose traces are refused once they have waited for long.
     pub(crate) fn flooded_rank(&self) -> Option<Rank> {
         self.shares().highest_shed().filter(|_| self.is_exceeded)
+    }
+
+    /// Those traces are refused if they began to wait in this time.
+    pub(crate) fn overdue(&self, now: Instant) -> Range<Instant> {
+        self.flood_from..self.flood_from.max(now - LONGEST_WAIT_IN_A_FLOOD)
+    }
+
+    /// The share that it wants, unless only its hosts' lateness has lowered that.
+    pub(crate) fn share_in_time(&self, now: Instant) -> f64 {
+        let is_only_crawling = now - self.crawled_at < PROBED_FOR && now - self.measured_at >= NO_ROOM_FOR;
+        if is_only_crawling { 1.0 } else { self.shares().wanted.fraction() }
     }
 
     /// More traces come than it can commit, and it does not know yet whether that will last.
@@ -232,7 +252,12 @@ impl Capacity {
         let counts = [(wanted, sure.wanted), (slow, sure.slow), (errors, sure.errors), (other, Share::ALL)];
         let [own, slow, errors, other] =
             std::array::from_fn(|it| self.demands[it].note(counts[it].0, counts[it].1, elapsed));
-        self.recent_errors.push_back((now, errors));
+        // Errors that were being committed as they came, or that met an outage, exceeded no capacity.
+        let were_too_many = errors > windows.1.per_s() && !windows.1.is_out(now);
+        self.recent_errors.push_back((now, if were_too_many { errors } else { 0.0 }));
+        if windows.1.is_out(now) || now - self.shed_at >= CALM_FOR {
+            self.flood_from = if windows.1.is_out(now) { now } else { self.flood_from.max(now - ERRORS_LASTING) };
+        }
         while self.recent_errors.pop_front_if(|&mut (at, _)| now - at > ERRORS_LASTING).is_some() {}
         let waiting = load.queued + windows.1.waiting() as u64;
         self.queued.note(load.queued > 0, now);
@@ -289,6 +314,9 @@ impl Capacity {
             follow(&mut self.lately_per_s[place], per_s, elapsed, MEASURED_OVER);
             follow(&mut self.usual_per_s[place], per_s, elapsed, PROBED_FOR);
         }
+        let proven_per_s = self.usual_per_s[0].min(self.usual_per_s[1]);
+        follow(&mut self.best_per_s, proven_per_s, elapsed, 6 * PROBED_FOR);
+        self.best_per_s = self.best_per_s.max(proven_per_s);
         let (bottleneck, done_per_s) = if commits.is_behind(now) {
             (Bottleneck::Commits, done(rates))
         } else if self.has_standing_queue(now) && !commits.is_out(now) {
@@ -306,7 +334,11 @@ impl Capacity {
 
     /// While no work waits, what was measured counts for ever less.
     fn grow(&mut self, elapsed: Micros, now: Instant) {
-        let growth = if now - self.measured_at < PROBED_FOR { GROWTH.0 } else { GROWTH.1 };
+        let growth = match now - self.measured_at < PROBED_FOR {
+            _ if self.per_s < self.best_per_s && self.shares().highest_shed().is_some() => RECOVERY,
+            true => GROWTH.0,
+            false => GROWTH.1,
+        };
         let [pulled, committed] = self.lately_per_s;
         self.per_s = (self.per_s * (growth * seconds(elapsed)).exp()).max(pulled.min(committed));
         self.measured_for = (self.measured_for - elapsed / 3).max(Micros::ZERO);

@@ -4,6 +4,7 @@
 //! Seals that wait in this queue can still give way to errors, or be refused. Those that the store's client has cannot.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::{Attempt, Class, Rank, Seal, Ticket, TraceId, Trigger};
@@ -32,6 +33,8 @@ const STUCK_AFTER: (Micros, i64) = (millis(2_000), 4);
 const SYNCS: usize = 4;
 /// A seal that has waited this long is late, whatever its place.
 const LONGEST_IN_TIME: Micros = millis(3_000);
+/// This share of the commits, and one in each period, goes to seals that have waited for too long.
+const OUT_OF_TURN: f64 = 0.05;
 /// The store is *behind* while it has this much time's seals to commit, and one of them is as old or waits.
 const BEHIND_BY: Micros = millis(700);
 
@@ -53,6 +56,8 @@ pub(crate) struct Commits {
     samples: Vec<Micros>,
     median: Micros,
     queued_periods: u32,
+    /// How many more may leave out of turn in this period.
+    out_of_turn: usize,
     pub is_queue_here: bool,
     answered_at: Instant,
     syncs: [Micros; SYNCS],
@@ -116,14 +121,25 @@ impl Commits {
 
     /// The next waiting seal, if the window has room for it.
     pub(crate) fn pop(&mut self, now: Instant) -> Option<Arc<Seal>> {
-        let seat = self.queue.next(self.lowest_rank_to_send()?, now - LONGEST_IN_TIME, false)?;
+        let seat = match self.next_out_of_turn(now) {
+            Some(seat) => seat,
+            None => self.queue.next(self.lowest_rank_to_send()?, now - LONGEST_IN_TIME, false)?,
+        };
         let seal = self.remove(seat);
         Some(self.send(seal, now))
     }
 
-    /// Takes out the first revisions, of this rank or lower, that have waited since before then.
-    pub(crate) fn take_overdue(&mut self, highest: Rank, before: Instant) -> Vec<Attempt> {
-        let mut overdue = self.queue.overdue(highest, before);
+    /// A few seals pass the window and every rank. So none waits for ever, and shards that are back show it while others are not.
+    fn next_out_of_turn(&mut self, now: Instant) -> Option<usize> {
+        let left = self.out_of_turn.checked_sub(1)?;
+        let oldest = self.queue.oldest().filter(|&(since, _)| now - since > DELIVERY || self.is_out(now));
+        self.out_of_turn = if oldest.is_some() { left } else { 0 };
+        oldest.map(|(_, seat)| seat)
+    }
+
+    /// Takes out the first revisions, of this rank or lower, that began to wait in that time.
+    pub(crate) fn take_overdue(&mut self, highest: Rank, since: Range<Instant>) -> Vec<Attempt> {
+        let mut overdue = self.queue.overdue(highest, since);
         overdue.retain(|&seat| self.waiting[seat].1.base == 0 && self.waiting[seat].1.class <= highest.class());
         overdue.into_iter().map(|seat| self.remove(seat).attempt).collect()
     }
@@ -171,6 +187,7 @@ impl Commits {
             self.queued_periods = if quick > QUEUED.0 { self.queued_periods.saturating_add(1) } else { 0 };
         }
         self.samples.clear();
+        self.out_of_turn = 1 + (OUT_OF_TURN * self.rate.per_s * seconds(super::PERIOD)) as usize;
         self.withdrawn.retain(|_, &mut at| now - at < DELIVERY);
         // While the store answers nothing at all, further seals are better off in the queue.
         let stuck_before = self.answered_at - STUCK_AFTER.0.max(STUCK_AFTER.1 * self.median);

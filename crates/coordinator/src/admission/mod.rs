@@ -17,7 +17,7 @@ mod tests;
 
 pub(crate) use admitted::Admitted;
 pub use capacity::Bottleneck;
-pub(crate) use capacity::{Arrivals, Capacity, LONGEST_WAIT_IN_A_FLOOD, Load};
+pub(crate) use capacity::{Arrivals, Capacity, Load};
 pub(crate) use commits::Commits;
 pub(crate) use holds::{HOLD_AFTER, Holds, RENEW_HOLDS_EVERY, most_held};
 pub(crate) use offers::Offers;

@@ -7,7 +7,7 @@
 //! Refusal starts from the other end: the lowest class, a kind with at least its share of that class, then the ID's hash.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use backtrail_model::{Class, Rank, TraceId, Trigger};
 
@@ -106,10 +106,15 @@ impl Queue {
         kinds.next_newer_than(in_time_from, in_order_from).or_else(|| kinds.next_newer_than(LONG_AGO, NEVER))
     }
 
-    /// The traces of this rank or lower that have waited since before then.
-    pub(crate) fn overdue(&self, highest: Rank, before: Instant) -> Vec<Seat> {
+    /// The traces of this rank or lower that began to wait in that time.
+    pub(crate) fn overdue(&self, highest: Rank, since: Range<Instant>) -> Vec<Seat> {
         let queues = self.0[..=highest as usize].iter().flat_map(|kinds| kinds.queues.values());
-        queues.flat_map(|queue| queue.range(..(before, 0))).map(|&(_, seat)| seat).collect()
+        queues.flat_map(|queue| queue.range((since.start, 0)..(since.end, 0))).map(|&(_, seat)| seat).collect()
+    }
+
+    /// The trace of any rank that has waited longest, and since when.
+    pub(crate) fn oldest(&self) -> Option<(Instant, Seat)> {
+        self.0.iter().flat_map(|kinds| kinds.queues.values()).filter_map(|queue| queue.first().copied()).min()
     }
 
     /// Decides on a new trace, when `free` of `room` places are left.

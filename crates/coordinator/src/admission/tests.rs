@@ -32,6 +32,8 @@ struct Rig {
     /// The share of the link that is missing.
     lost: f64,
     is_store_out: bool,
+    /// The shard of every second ticket has no leader.
+    is_half_out: bool,
     arrivals: Arrivals,
     /// Agents hear of them three periods late.
     told: VecDeque<Shares>,
@@ -99,6 +101,7 @@ impl Rig {
             self.sent.extend(sent.map(|seal| seal.attempt.ticket));
         }
         self.sent.extend(std::iter::from_fn(|| self.commits.pop(self.now)).map(|seal| seal.attempt.ticket));
+        self.sent.retain(|ticket| !self.is_half_out || ticket.0 % 2 == 0);
         while left > 0.0
             && let Some(ticket) = self.sent.pop_front_if(|_| !self.is_store_out)
         {
@@ -121,10 +124,13 @@ impl Rig {
         self.capacity.end_period(load, (&self.pulls, &self.commits), PERIOD, self.now);
         self.told.push_front(self.capacity.shares());
         let Some(highest) = self.capacity.flooded_rank() else { return };
-        let before = self.now - LONGEST_WAIT_IN_A_FLOOD;
-        let mut refused = Vec::from_iter(self.commits.take_overdue(highest, before).iter().map(|it| it.ticket.0));
+        let overdue = self.capacity.overdue(self.now);
+        let mut refused =
+            Vec::from_iter(self.commits.take_overdue(highest, overdue.clone()).iter().map(|it| it.ticket.0));
         for queue in &mut self.queued[..=highest.class() as usize] {
-            refused.extend(std::iter::from_fn(|| queue.pop_front_if(|&mut it| self.traces[it as usize].1 < before)));
+            let is_overdue = |it: &u64| overdue.contains(&self.traces[*it as usize].1);
+            refused.extend(queue.iter().copied().filter(is_overdue));
+            queue.retain(|it| !is_overdue(it));
         }
         self.ended += refused.len() as u64;
         refused.into_iter().for_each(|ticket| self.seen.refused[self.traces[ticket as usize].0 as usize] += 1);
@@ -202,4 +208,43 @@ fn a_coordinator_that_loses_three_quarters_of_its_link_soon_gives_its_traces_to_
     rig.run(2, [0.25, 0.25]);
     let Shares { wanted, slow, kept, .. } = rig.capacity.shares();
     assert!(wanted.fraction() < 0.1 && kept.fraction() < 0.4 && slow == Share::ALL, "{:?}", rig.capacity.shares());
+}
+
+fn after_an_outage() -> Rig {
+    let mut rig = in_a_storm();
+    rig.is_store_out = true;
+    rig.run(30, [0.35, 0.35]);
+    rig.is_store_out = false;
+    rig
+}
+
+#[test]
+fn a_store_that_comes_back_slowly_costs_no_error_and_none_of_the_outages_traces() {
+    let mut rig = after_an_outage();
+    rig.lost = 0.8;
+    let meanwhile = rig.run(6, [0.35, 0.35]);
+    rig.lost = 0.0;
+    let after = rig.run(60, [0.35, 0.35]);
+    assert_eq!([meanwhile.refused[1], after.refused[1]], [0; 2]);
+    assert!(meanwhile.refused[0] + after.refused[0] < 15 * 70 * 10, "{meanwhile:?} {after:?}");
+}
+
+#[test]
+fn shards_that_have_no_leader_after_an_outage_hold_up_no_others() {
+    let mut rig = after_an_outage();
+    rig.is_half_out = true;
+    rig.run(30, [0.35, 0.35]);
+    let seen = rig.run(30, [0.35, 0.35]);
+    assert!(seen.in_time[1] + seen.late[1] > 30 * 70 * 10 / 3, "{seen:?}");
+}
+
+#[test]
+fn errors_are_taken_again_soon_after_the_capacity_is_back() {
+    let mut rig = Rig::default();
+    rig.run(30, [0.25, 0.25]);
+    rig.lost = 0.9;
+    rig.run(15, [0.25, 0.25]);
+    rig.lost = 0.0;
+    rig.run(4, [0.25, 0.25]);
+    assert_eq!(rig.run(30, [0.25, 0.25]).refused[1], 0);
 }

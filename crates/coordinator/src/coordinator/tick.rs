@@ -9,7 +9,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 
 use super::Coordinator;
-use crate::admission::{Bottleneck, LONGEST_WAIT_IN_A_FLOOD, Load, PERIOD};
+use crate::admission::{Bottleneck, Load, PERIOD};
 use crate::fleet::Revisit;
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
@@ -97,12 +97,12 @@ impl Coordinator {
 
         let weight = if self.tier.version > 0 { self.weight } else { FULL_WEIGHT };
         fleet.note_load(traces, are_hosts_late || self.capacity.has_standing_queue(*now), round_trip, *now);
-        fleet.set_congestion(are_hosts_late, (f64::from(weight) * shares.wanted.fraction()) as u8, *now);
+        fleet.set_congestion(are_hosts_late, (f64::from(weight) * self.capacity.share_in_time(*now)) as u8, *now);
         fleet
             .note_full(self.pulls.are_hosts_very_late() || bottleneck == Bottleneck::Pulls || !shares.has_room(), *now);
         fleet.keeps_waits = !self.capacity.can_skip_waits(traces, *now);
         let overdue =
-            self.capacity.flooded_rank().map(|rank| self.commits.take_overdue(rank, *now - LONGEST_WAIT_IN_A_FLOOD));
+            self.capacity.flooded_rank().map(|rank| self.commits.take_overdue(rank, self.capacity.overdue(*now)));
         for attempt in overdue.into_iter().flatten() {
             self.take_reply(StoreReply::Seal { attempt, result: SealResult::Refused(RefusalReason::Overload) });
         }

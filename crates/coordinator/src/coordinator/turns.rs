@@ -181,6 +181,7 @@ impl Coordinator {
 
     fn quota(&self, number: usize) -> Quota {
         let (parts, settings) = (self.parts.len(), &self.common.settings);
+        let overdue = self.capacity.overdue(self.common.now);
         let limit_bytes = (settings.memory / 2).min(self.pulls.window() * USUAL_BYTES);
         Quota {
             bulk_bytes: (limit_bytes / 2 / parts.min(GIANTS_AT_ONCE) as u64).clamp(1, settings.memory / 8),
@@ -189,6 +190,7 @@ impl Coordinator {
             yields_to_seals: self.commits.waiting() > 0 && self.capacity.may_be_flooded(),
             shares: self.capacity.sure_shares(),
             flooded_rank: self.capacity.flooded_rank(),
+            overdue: (overdue.start, overdue.end),
             longest_in_time: DELIVERY - self.pulls.walk_time() - self.commits.median() - SILENCE,
             are_too_many: self.is_flooded() || self.stats.backlog as f64 > LONGEST_IN_ORDER_S * self.pulls.per_s(),
         }

@@ -8,7 +8,7 @@ use smallvec::smallvec;
 use super::advance::DECISIONS_PER_TURN;
 use super::backlog::{Claim, Waiting};
 use super::{LASTING_REASONS, Turn, refusal_key};
-use crate::admission::{Admission, Admitted, LONGEST_WAIT_IN_A_FLOOD, Place, Seat, most_held};
+use crate::admission::{Admission, Admitted, Place, Seat, most_held};
 use crate::time::{Instant, Micros, millis};
 use crate::trace::{Charge, Collection, Effect};
 
@@ -29,7 +29,9 @@ pub(crate) struct Quota {
     pub yields_to_seals: bool,
     /// Arrivals are counted within these.
     pub shares: Shares,
+    /// Traces of this rank or lower are refused if their trigger fired between these times.
     pub flooded_rank: Option<Rank>,
+    pub overdue: (Instant, Instant),
     /// A trace that begins within this time of its trigger can still be stored in time.
     pub longest_in_time: Micros,
     /// More traces wait than could all be in time.
@@ -107,7 +109,7 @@ impl Turn<'_> {
     /// Refuses the new traces that a flood has kept waiting.
     pub(super) fn refuse_overdue(&mut self) {
         let Some(highest) = self.quota.flooded_rank else { return };
-        for seat in self.backlog.queue.overdue(highest, self.shared.now - LONGEST_WAIT_IN_A_FLOOD) {
+        for seat in self.backlog.queue.overdue(highest, self.quota.overdue.0..self.quota.overdue.1) {
             if self.backlog[seat].rank.is_some() && !self.backlog[seat].admitted.is_known_stored {
                 self.refuse_waiting(seat, RefusalReason::Overload);
             }

@@ -86,9 +86,11 @@ impl Balancer {
         // What a coordinator last said of its hosts is no measure for the others once it has gone quiet.
         let is_heard = |member: &&Member| self.clock_ms - member.heard_ms < UNHEARD_MS;
         // Nor is it once that one is far slower than the rest, since it then takes longer to find that a host has died.
-        let quickest_ms = self.members.values().filter(is_heard).map(|member| member.delay_ms).min().unwrap_or(0);
+        let mut delays_ms = Vec::from_iter(self.members.values().filter(is_heard).map(|member| member.delay_ms));
+        delays_ms.sort_unstable();
+        let usual_ms = delays_ms.get(delays_ms.len() / 2).copied().unwrap_or(0);
         let is_measure =
-            |member: &&Member| is_heard(member) && member.delay_ms.saturating_sub(quickest_ms) <= quickest_ms / 2;
+            |member: &&Member| is_heard(member) && member.delay_ms.saturating_sub(usual_ms) <= usual_ms / 2;
         let most_hosts = self.members.values().filter(is_measure).map(|member| member.hosts).max().unwrap_or(0);
         move |member| is_heard(member) && f64::from(member.hosts) >= REACH * f64::from(most_hosts)
     }

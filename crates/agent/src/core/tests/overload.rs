@@ -155,6 +155,20 @@ fn one_flooded_coordinator_sheds_nothing_while_a_peer_has_room() {
 }
 
 #[test]
+fn no_error_is_refused_while_a_peer_sheds_only_slow_traces() {
+    let mut rig = Rig::new(64 << 20);
+    rig.agent.links.iter_mut().for_each(|link| link.weight = 100);
+    rig.receive(
+        0,
+        ToAgent::Shares(Shares { wanted: Share::NONE, slow: Share::NONE, errors: Share::NONE, kept: Share::ALL }),
+    );
+    (1..LINKS).for_each(|link| rig.receive(link, shedding(0.5)));
+    fire_all(&mut rig, 1..301, Class::Error);
+    let offered_to = rig.offered_to();
+    assert!(offered_to.len() == 300 && !offered_to.contains(&0));
+}
+
+#[test]
 fn while_errors_are_shed_no_slow_trace_is_offered_and_every_manual_one_is() {
     let mut rig = with_one_coordinator();
     rig.receive(

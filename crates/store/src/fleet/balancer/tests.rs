@@ -95,3 +95,10 @@ fn a_new_leader_carries_on_from_the_coordinators_table() {
     assert_eq!((rig.run(1_000), rig.tier.version), (weights, version));
     assert_eq!(weights, [0, 100, 100]);
 }
+
+#[test]
+fn a_new_coordinator_owns_nothing_beside_loaded_peers_until_the_hosts_have_dialled_it() {
+    let mut rig = Rig::new();
+    (rig.delays_ms, rig.hosts[2]) = ([Some(3_000), Some(3_000), Some(1_000)], 20);
+    assert_eq!(rig.run(600), [100, 100, 0]);
+}
