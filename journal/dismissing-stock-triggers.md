@@ -52,9 +52,12 @@ A round that had not settled by the last call was called again, and the last cal
 - A built-in `failed` hides any rule of the file's on the same span. Dismissing it would have silenced `spans = "any"` rules, so the span is judged once more as an inner one.
 - I took a finding for delivered once it was sent. A host that was killed just then lost one trace of twelve in a trial, so the coordinator now answers for a trigger until its host says that it has fired.
 - I thought that dismissal would end the known issue of a sidecar's call whose parent comes after 20 s. It cannot: a parent that is still running looks like one that died, and doubt stores.
+- I took any healthy server span above a failure for a request that had survived it. Black-box OTLP showed two shapes that 0.7.0 stored and dismissal lost, five of five each. A proxy or an HTTP layer shows 200 around an RPC that failed, so the top must now lie across a call. A browser's failed call lies under the request for its page, so a device's call now ends the chain.
 
 ## What is left
 
+- **Work that a request did not wait for** is dismissed with that request. A call that ends after its request could end the chain, as a producer does. That would also store each hedged or abandoned call that fails, which plug-ins do not store, and its cost was not measured.
+- **A host and its coordinator that die together** lose the held triggers: 8 of 12 in a trial with two coordinators, where 0.7.0 lost none. The other hosts have only a fingerprint and a pin, and offer nothing.
 - **A request with an outside parent is put to every host,** since a new gateway may have appeared above the known entry. That is one fingerprint for each host: about 8 kB at 2,000 hosts, against 32 kB for a stored trace (computed). Notes could narrow it.
 - **The questions are handled on the deciding thread.** `Ancestry` shares nothing with the parts, so it can move to a thread of its own. It was not measured above 2,000 requests a second.
 - **A plug-in that a stock SDK calls with no trail** still counts as an entry, in triggers and rates. Holding its triggers would delay every real failure behind a mesh's inbound proxy, and would judge its routes by the proxy's one threshold.

@@ -170,7 +170,7 @@ impl Redactor {
 
     /// The secrets of a URL in a name.
     fn secrets_in_name<'a>(&self, name: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
-        let has_url = memchr::memchr2(b'?', b'@', name).is_some() && name.contains(&b'/');
+        let has_url = memchr::memchr3(b'?', b';', b'@', name).is_some() && name.contains(&b'/');
         self.secrets_in(if has_url { name } else { &[] }).into_iter().map(|secret| &name[secret])
     }
 

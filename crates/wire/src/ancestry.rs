@@ -108,7 +108,8 @@ pub mod mark {
     pub const REQUEST: u8 = 1;
     /// A consumer's span, or a pushed message's. No caller waits for it.
     pub const MESSAGE: u8 = 2;
-    pub const PRODUCER: u8 = 4;
+    /// A producer's span, or a browser's or phone's call. No request above it waits for the one below it.
+    pub const UNAWAITED: u8 = 4;
     /// A request that has ended with a whole answer.
     pub const ANSWERED: u8 = 8;
     /// A request that has failed or was broken off.

@@ -41,12 +41,20 @@ impl Tree {
         &rest[..rest.partition_point(|(step, _)| step.id == id)]
     }
 
+    /// In Zipkin's model a call has its callee's ID, so it lies beside the chain and not on it.
+    fn has_calls(&self, id: u64) -> bool {
+        self.steps.iter().any(|(step, _)| step.parent == id && step.marks & mark::REQUEST == 0)
+    }
+
     /// The tree must be sorted. A parent that it lacks may be outside the fleet only if every host `has_said`.
     pub fn climb(&self, suspect: &Suspect, has_said: bool) -> Chain {
         let mut chain =
             Chain { health: Health::Unproven, position: Position::Outside, lacks_parent: false, hosts: Vec::new() };
         // The marks of the topmost request so far, whether it or a span above it is unwell, and the last span's marks.
         let (mut top, mut is_unwell, mut last) = (0, false, mark::REQUEST);
+        // A request survives a failure only across a call. One that just wraps the suspect, as a proxy's does, may show a 200
+        // for a response that carried the failure.
+        let (mut is_past_a_call, mut is_top_a_caller) = (false, false);
         let mut id = suspect.parent;
         // Spans can be their own ancestors.
         let is_whole = (0..=self.steps.len()).find_map(|_| {
@@ -59,12 +67,13 @@ impl Tree {
             if chain.position == Position::Outside {
                 chain.position = Position::Called;
             }
-            // A request right below a producer is a pushed message.
-            if marks & mark::PRODUCER != 0 && last & mark::REQUEST != 0 && !suspect.is_message {
+            // A request right below such a span is a pushed message, or a device's request.
+            if marks & mark::UNAWAITED != 0 && last & mark::REQUEST != 0 && !suspect.is_message {
                 return Some(true);
             }
+            is_past_a_call = is_past_a_call || marks & mark::REQUEST == 0 || self.has_calls(id);
             if marks & mark::REQUEST != 0 {
-                (top, is_unwell, chain.position) = (marks, false, Position::Inner);
+                (top, is_top_a_caller, is_unwell, chain.position) = (marks, is_past_a_call, false, Position::Inner);
             }
             is_unwell |= marks & mark::UNWELL != 0;
             (last, id) = (marks, first.parent);
@@ -75,7 +84,7 @@ impl Tree {
         });
         if is_unwell && top != 0 {
             chain.health = Health::Unwell;
-        } else if is_whole == Some(true) && top & mark::ANSWERED != 0 {
+        } else if is_whole == Some(true) && is_top_a_caller && top & mark::ANSWERED != 0 {
             chain.health = Health::Healthy;
         }
         chain
@@ -118,7 +127,7 @@ mod tests {
     fn only_an_unbroken_chain_to_an_answered_top_is_healthy() {
         use Health::*;
         use Position::*;
-        let cases: [(&str, &[Span], _); 18] = [
+        let cases: [(&str, &[Span], _); 23] = [
             ("a healthy root", &[(1, 2, 0), (2, 0, WELL)], (Healthy, Inner)),
             ("a failure between", &[(1, 2, 0), (2, 3, FAILED), (3, 4, 0), (4, 0, WELL)], (Healthy, Inner)),
             ("a failed root", &[(1, 2, 0), (2, 3, WELL), (3, 4, 0), (4, 0, FAILED)], (Unwell, Inner)),
@@ -133,8 +142,13 @@ mod tests {
             ("a phone above the suspect", &[(1, 2, 0), (2, 0, ANSWERED)], (Unproven, Called)),
             ("a phone above a failed entry", &[(1, 2, 0), (2, 3, FAILED), (3, 0, ANSWERED)], (Unwell, Inner)),
             ("a failed proxy above the top", &[(1, 2, WELL), (2, 0, UNWELL)], (Unwell, Inner)),
+            ("a proxy around the suspect", &[(1, 0, WELL)], (Unproven, Inner)),
+            ("two, below a phone", &[(1, 2, WELL), (2, 3, WELL), (3, 4, 0), (4, 0, ANSWERED)], (Unproven, Inner)),
+            ("a sidecar around the suspect", &[(1, 2, WELL), (2, 3, 0), (3, 0, WELL)], (Healthy, Inner)),
+            ("a proxy around the root", &[(1, 2, 0), (2, 3, WELL), (3, 0, WELL)], (Healthy, Inner)),
+            ("a call with the suspect's ID, as in Zipkin", &[(1, 0, WELL), (5, 1, 0)], (Healthy, Inner)),
             ("a consumer", &[(1, 2, 0), (2, 3, WELL | MESSAGE), (3, 0, FAILED)], (Healthy, Inner)),
-            ("a producer above the suspect", &[(1, 2, PRODUCER), (2, 0, WELL)], (Unproven, Called)),
+            ("a producer above the suspect", &[(1, 2, UNAWAITED), (2, 0, WELL)], (Unproven, Called)),
             ("a loop", &[(1, 2, WELL), (2, 1, WELL)], (Unproven, Inner)),
             ("one ID with two parents", &[(1, 0, WELL), (1, LOST, WELL)], (Unproven, Inner)),
         ];

@@ -56,16 +56,20 @@ impl Agent {
         let (kind, is_judged) = (u64::from(head.kind), decides_outcome(header.flags));
         let [id, parent] = [head.id, head.parent].map(|id| span_key(self.settings.key, header.trace, id));
         let mut step = Step { id, parent, marks: 0 };
+        // A browser's spans can lie under the request for its page.
+        let is_a_devices = || self.sources.get(header.source).is_some_and(|held| held.source.is_a_devices());
+        let unawaited =
+            if kind == KIND_PRODUCER || kind == KIND_CLIENT && is_a_devices() { mark::UNAWAITED } else { 0 };
         if !is_judged && !matches!(kind, KIND_SERVER | KIND_CONSUMER) {
-            step.marks = if kind == KIND_PRODUCER { mark::PRODUCER } else { 0 };
+            step.marks = unawaited;
             return step;
         }
         let source = self.sources.get(header.source).map(|held| held.source.clone()).unwrap_or_default();
         step.marks = match kind {
             KIND_SERVER if !self.judge.is_delivery(&source.service, span) => mark::REQUEST,
             KIND_SERVER | KIND_CONSUMER => mark::REQUEST | mark::MESSAGE,
-            KIND_PRODUCER => mark::PRODUCER,
-            _ if kind == KIND_CLIENT || head.parent == 0 => 0,
+            KIND_PRODUCER | KIND_CLIENT => unawaited,
+            _ if head.parent == 0 => 0,
             _ => mark::REQUEST | mark::MESSAGE,
         };
         step.marks |= match Ending::of(header.flags, span) {

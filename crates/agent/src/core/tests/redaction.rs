@@ -559,6 +559,8 @@ fn credentials_stay_on_the_host_unless_the_rules_let_them_go() {
         ("log.message", "calling https://rates/quote?token=xqzmarker", "?token=[redacted]"),
         ("quoted", "/quote?token=xqzmarker", "?token=[redacted]"),
         ("message", "cannot get /quote?token=xqzmarker", "[redacted]"),
+        ("message", "no driver for jdbc:sqlserver://db;password=xqzmarker", "[redacted]"),
+        ("event", "dialling jdbc:sqlserver://db;password=xqzmarker", "sqlserver://db;password="),
     ] {
         for rules in [None, Some("# Nothing"), Some("redact = []"), Some("redact = ['card']")] {
             let sent = sent_under(rules, key, value);
@@ -571,4 +573,12 @@ fn credentials_stay_on_the_host_unless_the_rules_let_them_go() {
     assert!(sent_under(None, "exception.stacktrace", "  pay(card, token=xqzmarker)").contains("xqzmarker"));
     assert!(sent_under(None, "gen_ai.usage.input_tokens", "xqzmarker").contains("xqzmarker"));
     assert!(!sent_under(Some("redact = ['email']"), "url.query", "email=xqzmarker").contains("xqzmarker"));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the token has left the host")]
+fn known_issue_a_secret_parameter_is_hidden_though_its_url_is_percent_encoded() {
+    let urls = ["https://shop/login?next=%2Fquote%3Ftoken%3Dxqzmarker", "https://shop/quote?%74oken=xqzmarker"];
+    let leaked = urls.map(|url| sent_under(None, "url.full", url).contains("xqzmarker"));
+    assert_eq!(leaked, [false; 2], "KNOWN ISSUE: the token has left the host");
 }

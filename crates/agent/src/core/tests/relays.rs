@@ -33,7 +33,7 @@ pub fn export(rig: &mut Rig, records: &[Vec<u8>]) {
     rig.ingest(Batch { records: &records.concat(), ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) });
 }
 
-fn export_as(rig: &mut Rig, service: &str, (key, value): (&str, &str), records: &[Vec<u8>]) {
+pub fn export_as(rig: &mut Rig, service: &str, (key, value): (&str, &str), records: &[Vec<u8>]) {
     let resource = wrap(&[1], &[wrap(&[1], key.as_bytes()), wrap(&[2, 1], value.as_bytes())].concat());
     let sources = [Source { resource, ..source(service) }];
     let batch =
@@ -213,6 +213,19 @@ fn a_long_jobs_calls_are_no_requests_though_nothing_says_what_made_them() {
         rig.wait(21_000 - job_ms);
         assert_eq!((is_undecided(&mut rig, 1), rig.requests_counted()), (expected, 1));
     }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: it passed for a gateway's request")]
+fn known_issue_a_long_jobs_only_call_is_no_request_though_nothing_says_what_made_it() {
+    let mut rig = Rig::new(4 << 20);
+    export(&mut rig, &[unmarked(1, "503")]);
+    rig.wait(15_000);
+    export(&mut rig, &[inbound(1)]);
+    rig.wait(6_000);
+    let fired_and_counted = (rig.counts(Class::Error).fired, rig.requests_counted());
+    assert_ne!(fired_and_counted, (1, 2), "KNOWN ISSUE: it passed for a gateway's request");
+    assert_eq!(fired_and_counted, (0, 1));
 }
 
 #[test]

@@ -5,22 +5,28 @@ use backtrail_model::{OperationKey, Threshold};
 use backtrail_wire::ancestry::{Finding, FromHost, Health, Position, Step, Suspect, ToHost, VERSION, mark, span_key};
 
 use super::pool_search::request;
-use super::rates::{counted, report_of};
+use super::rates::{counted, report_after, report_of};
 use super::redaction::wrap;
+use super::relays::{export_as, quote};
 use super::*;
 
 const EXPORTED: u8 = flag::TOP | flag::ENTRY | flag::AUTOMATIC | flag::REPEATABLE;
 const SERVER: u8 = 2;
+const CLIENT: u8 = 3;
 const CONSUMER: u8 = 5;
 const PARENT: u64 = 7;
 const FAILED: &[(&str, &str)] = &[("http.status_code", "500")];
 
 /// A span with the ID 2. Its IDs and kind come before its times, as in any span from the OTLP ports.
-fn exported(trace: u64, kind: u8, parent: u64, duration_ms: u64, attributes: &[(&str, &str)]) -> Vec<u8> {
+fn stock_span(kind: u8, parent: u64, duration_ms: u64, attributes: &[(&str, &str)]) -> Vec<u8> {
     let common = request("quote", duration_ms, attributes);
     let after_kind = common.windows(2).position(|field| field == [0x30, 2]).unwrap() + 2;
     let head = [wrap(&[2], &2u64.to_be_bytes()), wrap(&[4], &parent.to_be_bytes()), wrap(&[5], b"quote")].concat();
-    record(trace, LOOSE_VISIT, EXPORTED, Body::Span(&[&head, &[0x30, kind][..], &common[after_kind..]].concat()))
+    [&head, &[0x30, kind][..], &common[after_kind..]].concat()
+}
+
+fn exported(trace: u64, kind: u8, parent: u64, duration_ms: u64, attributes: &[(&str, &str)]) -> Vec<u8> {
+    record(trace, LOOSE_VISIT, EXPORTED, Body::Span(&stock_span(kind, parent, duration_ms, attributes)))
 }
 
 fn failed(trace: u64) -> Vec<u8> {
@@ -77,6 +83,17 @@ impl Rig {
             self.receive(link, ToAgent::Ancestry(findings.into()));
         }
         suspects
+    }
+
+    /// What an outline says of the trace's span with the ID 2.
+    fn marks(&mut self, trace: u64) -> u8 {
+        let traces = [KEY.fingerprint(id(trace))].into_iter().collect();
+        self.receive(0, ToAgent::Ancestry(ToHost::Look { number: 3, traces }.into()));
+        let steps = self.take(|_, message| match message {
+            ToCoordinator::Ancestry(FromHost::Outlines { outlines, .. }) => Some(outlines[0].steps.clone()),
+            _ => None,
+        });
+        steps.concat().iter().find(|step| step.id == span_key(KEY, id(trace), 2)).unwrap().marks
     }
 
     fn fired_and_dismissed(&self, class: Class) -> (u64, u64) {
@@ -255,4 +272,61 @@ fn a_request_with_a_parent_enters_the_fleet_only_if_its_operation_is_called_from
     assert_eq!(rows([Position::Inner; 2]), ([3, 1], 0));
     assert_eq!(rows([Position::Outside; 2]), ([3, 3], 0));
     assert_eq!(rows([Position::Inner, Position::Outside]), ([3, 3], 2));
+}
+
+/// The browser's spans lie under the request for its page, which was answered long before.
+#[test]
+fn no_request_waits_for_a_browsers_call() {
+    for (language, marks) in [("nodejs", 0), ("webjs", mark::UNAWAITED)] {
+        let mut rig = upgraded(4 << 20);
+        let call = record(1, LOOSE_VISIT, flag::AUTOMATIC, Body::Span(&quote(2, CLIENT, PARENT, &[])));
+        export_as(&mut rig, "shop", ("telemetry.sdk.language", language), &[call]);
+        assert_eq!(rig.marks(1), marks, "{language}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: its callee's failure is dismissed")]
+fn known_issue_no_request_waits_for_a_call_that_outlasts_it() {
+    let mut rig = upgraded(4 << 20);
+    let request = record(1, LOOSE_VISIT, EXPORTED, Body::Span(&quote(PARENT, SERVER, 0, &[])));
+    let call = record(1, LOOSE_VISIT, flag::AUTOMATIC, Body::Span(&stock_span(CLIENT, PARENT, 2_000, FAILED)));
+    rig.export_spans([request, call]);
+    assert_eq!(rig.marks(1), mark::UNAWAITED, "KNOWN ISSUE: its callee's failure is dismissed");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a gateway that died passes for an outside caller")]
+fn known_issue_an_entry_is_no_longer_only_called_from_outside_once_a_new_gateway_calls_it() {
+    let mut rig = taught(Position::Outside);
+    rig.export_spans(Vec::from_iter((2_000..2_100).map(healthy)));
+    rig.wait(5_600);
+    rig.find_all(Health::Healthy, Position::Inner);
+    rig.export_spans([healthy(1)]);
+    let is_trusted = rig.marks(1) & mark::CALLED_FROM_OUTSIDE != 0;
+    assert!(!is_trusted, "KNOWN ISSUE: a gateway that died passes for an outside caller");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: nobody fires it")]
+fn known_issue_a_held_trigger_outlives_its_host_and_its_coordinator() {
+    let (mut rig, owner) = (upgraded(4 << 20), owners(1)[0]);
+    rig.export_spans([healthy(1)]);
+    rig.receive(owner, ToAgent::Ancestry(ToHost::Keep([KEY.fingerprint(id(1))].into_iter().collect()).into()));
+    assert!(rig.is_pinned(1));
+    rig.agent.link_down(rig.now, owner);
+    rig.wait(10_000);
+    assert!(rig.offers().iter().any(|(_, offer)| offer.trace == id(1)), "KNOWN ISSUE: nobody fires it");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: they pass for inner calls")]
+fn known_issue_the_fleets_rates_have_the_first_outside_requests_of_an_inner_operation() {
+    let report = report_after(taught(Position::Inner), |rig| {
+        rig.export_spans(Vec::from_iter((1..=100).map(healthy)));
+        assert!(!rig.find_all(Health::Unproven, Position::Outside).is_empty());
+    });
+    let [requests, entries] = counted(&report).map(|(requests, _)| requests);
+    assert_eq!(requests, 100);
+    assert_eq!(entries, 100, "KNOWN ISSUE: they pass for inner calls");
 }
