@@ -51,6 +51,16 @@ An heir reads seals by time, so it never saw a trace that had been `running` for
 | Agents list their old visits in each status | Rejected. A deadlocked host would put 64 KB into the fleet's log each time. |
 | A coordinator tells the fleet's group when a visit has run for a minute, and when it ends | Chosen. Each heir gets the list once. An end that another coordinator seals may stay listed, which costs one revisit when the pool is lost. |
 
+## A goodbye is dated by its arrival
+
+The store dropped each stay that began before the host last left, as a stale keeper's. But it dates a departure when the goodbye reaches it, which can be after the stay's start in two histories:
+
+1. A host joins and leaves in a zone that is cut off. Its coordinator sends the goodbye and the stay in one sync, and the store applies the goodbye first.
+2. A host says goodbye while the store is down, and joins again in a zone that is cut off. With real processes, five of five traces stayed `complete` without its visit after the cut.
+
+Such a stay now moves the cursor if it is of the roster's own pool, though it still brings back no host. The price is a needless late stay when a keeper returns after the same pool has left and joined again.
+If only keepers know of the second history, the stay is still dropped. Ending that needs a goodbye that carries its own date.
+
 ## Not measured
 
 No cost was timed. A late stay in a storm reads 10 s of seals at a time, and holds back lifts meanwhile.

@@ -16,7 +16,7 @@ pub(super) struct Stay {
     /// When the roster took it.
     pub listed_unix_ms: u64,
     covered_from_unix_ms: u64,
-    /// When the host last left the roster. A stay that began before then is an earlier one.
+    /// When the host last left the roster. A stay that began before then does not bring it back.
     pub left_unix_ms: u64,
 }
 
@@ -56,7 +56,9 @@ impl Fleet {
         let (id, unix_ms) = (HostId::of(&info.name), self.synced_unix_ms);
         let known = self.hosts.get(&id);
         let is_over = began_unix_ms.saturating_add(IN_TIME_MS) < known.map_or(0, |host| host.stay.left_unix_ms);
-        if is_over || unix_ms.saturating_sub(began_unix_ms) >= REMEMBERED_MS {
+        // A goodbye is dated by its arrival, so the stay of the roster's own pool may still have a part that nothing covers.
+        let may_be_last = known.is_some_and(|host| host.info.epoch == info.epoch && (host.deregistered || !has_left));
+        if is_over && !may_be_last || unix_ms.saturating_sub(began_unix_ms) >= REMEMBERED_MS {
             return;
         }
         let is_new = known.is_none_or(|host| host.deregistered && began_unix_ms >= host.stay.left_unix_ms);
@@ -123,10 +125,48 @@ mod tests {
         tell(fleet, 250, false, 300);
         tell(fleet, 100, true, 310);
         assert!(!fleet.roster()[0].departed, "it has joined again");
-        assert_eq!(late_s(fleet), [(100, 200), (250, 300)]);
+        assert_eq!(late_s(fleet), [(100, 200), (50, 100), (250, 300)]);
 
         let fleet = &mut Fleet::default();
         tell(fleet, 100, false, 100 + REMEMBERED_MS / 1000);
         assert_eq!(fleet.roster(), []);
+    }
+
+    fn sync(fleet: &mut Fleet, joins: bool, at_s: u64) {
+        let info = HostInfo { name: "host".into(), epoch: Epoch(1), ..HostInfo::default() };
+        let departed = Vec::from_iter((!joins).then(|| HostId::of(&info.name)));
+        fleet
+            .sync(&Sync { registered: Vec::from_iter(joins.then_some(info)), departed, ..<_>::default() }, at_s * 1000);
+    }
+
+    #[test]
+    fn a_stay_is_late_though_its_goodbye_reaches_the_store_before_its_date() {
+        let fleet = &mut Fleet::default();
+        sync(fleet, true, 200);
+        sync(fleet, false, 201);
+        tell(fleet, 100, true, 201);
+        assert_eq!(late_s(fleet), [(100, 200)]);
+        assert!(fleet.roster()[0].departed);
+    }
+
+    /// The host says goodbye while the store is down, and joins again at 100 s in a zone that is cut off.
+    fn after_a_late_goodbye(is_registered_again: bool) -> Vec<(u64, u64)> {
+        let fleet = &mut Fleet::default();
+        sync(fleet, true, 10);
+        sync(fleet, false, 110);
+        is_registered_again.then(|| sync(fleet, true, 200));
+        tell(fleet, 100, false, 200);
+        late_s(fleet)
+    }
+
+    #[test]
+    fn a_stay_is_late_though_the_goodbye_before_it_reaches_the_store_after_its_start() {
+        assert_eq!(after_a_late_goodbye(true), [(100, 200)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "KNOWN ISSUE: the store dates a goodbye")]
+    fn known_issue_a_stay_that_only_keepers_know_outlasts_a_late_goodbye_from_before_it() {
+        assert_eq!(after_a_late_goodbye(false), [(100, 200)], "KNOWN ISSUE: the store dates a goodbye by its arrival");
     }
 }
