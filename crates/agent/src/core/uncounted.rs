@@ -52,6 +52,8 @@ impl Agent {
         let is_quiet = self.totals.loose_ms.is_some_and(|heard_ms| heard_ms < quiet_since_ms);
         if is_quiet && self.sources.exported_services().is_empty() {
             (self.totals.loose_ms, self.totals.exporter) = (None, None);
+            // The service's last process may just have died with spans that it never exported.
+            self.totals.loss_ms = Some(self.now.ms);
         }
         (self.changes.any, self.reports.info_stale) = (true, true);
     }

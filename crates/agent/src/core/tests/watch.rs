@@ -503,6 +503,20 @@ fn a_host_vouches_again_once_each_of_its_quiet_stock_services_is_cleared() {
 }
 
 #[test]
+fn a_host_does_not_vouch_for_the_time_before_its_stock_service_was_cleared() {
+    let mut rig = Rig::new(1 << 20);
+    let batch = Batch::new(Feed::Exporter { delay_ms: 5_000 });
+    rig.agent.ingest(rig.now, &Batch { sources: &[source("billing")], ..batch });
+    rig.wait(61_000);
+    let cleared_ms = rig.now.ms;
+    for _ in 0..2 {
+        rig.receive(0, ToAgent::ClearService("billing".into()));
+        rig.wait(1000);
+    }
+    assert_eq!(rig.restart().call_roll(0, &[]).losses.dropped_at_ms, Some(cleared_ms));
+}
+
+#[test]
 fn a_host_tells_of_its_late_work_until_that_is_stored() {
     let mut rig = Rig::new(1 << 20);
     rig.call_roll(0, &[1]);
