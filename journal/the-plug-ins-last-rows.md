@@ -49,3 +49,13 @@ A `Hello` already names the stock services to every coordinator. It gains the pl
 
 Clearing marks the service's sources as dead. A host refuses within a horizon of the last export, since a trace may still need those spans. A host that has no link is listed with no names once its coordinator has restarted, and cannot be cleared until it returns.
 Python's and Node's heartbeats carry no reason, so they are listed like a stock SDK, and only their own logs say why.
+
+## What a check by someone else found
+
+**Clearing made partial traces `complete`.** An idle stock service served two calls, was killed before its export, and was cleared at once, as the operator may. Both traces were then `complete` without its spans. The horizon guards only the last export, and an idle SDK's last visit can be later than that.
+Waiting a horizon after the command would not cover a later manual trigger. So the clearing counts as a loss of records, and the host vouches only for later requests.
+
+**`test_a_grpc_server_answers_a_stray_trail` failed now and then,** in 8 of 250 calls to a server that aborts. gRPC's asyncio client sets empty initial metadata when a stream's status is handled first, and then discards the real ones. With a synchronous client none of 1,000 calls failed.
+The plug-in's own asyncio client loses the reply in the same way, which is now a known issue. Servers could repeat the reply among the trailers, which that client already reads.
+
+**A proxy that answers 404** until the first agent starts cost a Python service the failed request that it served meanwhile. With 503 nothing was lost. That is a known issue too.

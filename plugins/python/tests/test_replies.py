@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
@@ -13,7 +14,7 @@ import pytest
 import tornado.web
 import tornado.websocket
 from aiohttp.test_utils import make_mocked_request
-from conftest import INBOUND, stamps
+from conftest import INBOUND, KnownIssue, stamps
 from opentelemetry import propagate, trace
 from opentelemetry.instrumentation import wsgi
 from opentelemetry.instrumentation.grpc import (
@@ -108,6 +109,14 @@ def reply_of_aiohttp(sdk, headers):
 
 
 def reply_of_grpc(sdk, headers, handler, is_async=False, is_stream=False):
+    def ask_at(address):
+        """It is synchronous, since an asyncio client drops initial metadata that the status has overtaken."""
+        with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+            stream = channel.unary_stream("/a.B/C")(b"", metadata=tuple(headers.items()))
+            with contextlib.suppress(grpc.RpcError):
+                list(stream)
+            return dict(stream.initial_metadata())
+
     async def call():
         wrap = grpc.unary_stream_rpc_method_handler if is_stream else grpc.unary_unary_rpc_method_handler
         handlers = grpc.method_handlers_generic_handler("a.B", {"C": wrap(handler)})
@@ -116,11 +125,7 @@ def reply_of_grpc(sdk, headers, handler, is_async=False, is_stream=False):
             server = make(pool, [handlers], [interceptor(sdk.provider)])
             address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
             await (server.start() or asyncio.sleep(0))
-            async with grpc.aio.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
-                stream = channel.unary_stream("/a.B/C")(b"", metadata=tuple(headers.items()))
-                with contextlib.suppress(grpc.RpcError):
-                    [message async for message in stream]
-                metadata = dict(list(await stream.initial_metadata()))
+            metadata = await asyncio.to_thread(ask_at, address)
             await (server.stop(None) if is_async else asyncio.to_thread(server.stop(None).wait))
         return metadata
 
@@ -214,6 +219,38 @@ def test_a_grpc_client_records_a_stray_reply(sdk, is_async, kind, fails):
             assert (asyncio.run(call_async()) if is_async else call()) == [b"ok"]
         server.stop(None).wait()
     assert "reply indirect 1 1AAAAAAAAAAAA" in "\n".join(stamps(sdk))
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="gRPC drops initial metadata that the status has overtaken")
+def test_known_issue_a_busy_asyncio_client_records_the_stray_reply_of_a_stream_that_ends_at_once(sdk):
+    def handler(_, context):
+        echo = dict(context.invocation_metadata())["traceparent"].split("-")[2][8:]
+        context.send_initial_metadata((("backtrail-trail", STRAY_REPLY.replace("000000aa", echo)),))
+        context.abort(grpc.StatusCode.NOT_FOUND, "no tariff")
+
+    async def keep_busy():
+        while True:
+            time.sleep(0.1)
+            await asyncio.sleep(0)
+
+    async def call():
+        options, interceptors = [("grpc.enable_http_proxy", 0)], aio_client_interceptors(sdk.provider)
+        async with grpc.aio.insecure_channel(address, options, interceptors=interceptors) as channel:
+            await channel.channel_ready()
+            busy = asyncio.create_task(keep_busy())
+            with pytest.raises(grpc.RpcError, match="no tariff"):
+                [message async for message in channel.unary_stream("/a.B/C")(b"")]
+            busy.cancel()
+
+    handlers = {"C": grpc.unary_stream_rpc_method_handler(handler)}
+    with ThreadPoolExecutor(1) as pool:
+        server = grpc.server(pool, [grpc.method_handlers_generic_handler("a.B", handlers)])
+        address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+        server.start()
+        asyncio.run(call())
+        server.stop(None).wait()
+    if "reply indirect 1 1AAAAAAAAAAAA" not in "\n".join(stamps(sdk)):
+        raise KnownIssue("the call has no reply")
 
 
 def test_an_aiohttp_proxy_does_not_pass_on_its_callees_trail(sdk):
