@@ -1,6 +1,6 @@
 //! A host serves from the start of its stay, which the store may learn of much later. These tests use the store's own logic.
 
-use backtrail_model::{ClusterKey, Epoch, HostInfo, HostStatus};
+use backtrail_model::{ClusterKey, Epoch, HostId, HostInfo, HostStatus};
 use backtrail_wire::link::{Losses, ToCoordinator};
 use backtrail_wire::stays::ToldStay;
 use backtrail_wire::store::Sync;
@@ -134,6 +134,25 @@ fn a_host_that_joins_and_dies_in_a_zone_that_is_cut_off_is_a_gap() {
         run(&mut rig, 5);
         assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-4 unverified"], "{cut_s} s, {is_sealer_dead}");
     }
+}
+
+#[test]
+fn a_host_that_joins_and_says_goodbye_in_a_zone_that_is_cut_off_is_a_gap() {
+    let mut rig = fleet();
+    let newcomer = add_host(&mut rig);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.visit(newcomer, entry, &trail);
+    assert_eq!(rig.collect(0, 300), ["2 spans"]);
+    run(&mut rig, 80);
+    // The zone's coordinator registers the host, and then sends its goodbye and its stay together.
+    let (info, began_unix_ms) = (rig.hosts[newcomer].info.clone(), rig.hosts[newcomer].pool_born_ms);
+    let (registered, departed) = (vec![info.clone()], vec![HostId::of(&info.name)]);
+    let stays = vec![ToldStay { info, has_left: true, is_heard: false, began_unix_ms }];
+    for sync in [Sync { registered, ..Sync::default() }, Sync { departed, stays, ..Sync::default() }] {
+        rig.real_fleet.as_mut().unwrap().0.sync(&sync, rig.now_ms);
+    }
+    run(&mut rig, 5);
+    assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-4 unverified"]);
 }
 
 #[test]
