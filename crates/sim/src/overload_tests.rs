@@ -222,18 +222,10 @@ fn ends_every_trigger_in_forty_minutes(seed: u64) -> bool {
     })
 }
 
-/// Any change to the messages can double or halve a seed's time, so no one seed shows whether a change has made it worse.
 #[test]
-fn a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger_in_most_runs() {
+fn a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger_in_every_run() {
     let ended = (1..=20u64).into_par_iter().filter(|&seed| ends_every_trigger_in_forty_minutes(seed)).count();
-    assert!(ended > 10, "triggers are pending after 40 minutes in all but {ended} of 20 runs");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: triggers are pending")]
-fn known_issue_a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger_in_every_run() {
-    let all_ended = (1..=20).all(ends_every_trigger_in_forty_minutes);
-    assert!(all_ended, "KNOWN ISSUE: triggers are pending after 40 minutes");
+    assert_eq!(ended, 20, "triggers are pending after 40 minutes");
 }
 
 /// The load is about three times what the tier can store.
