@@ -167,7 +167,8 @@ async fn the_ledger_counts_each_trace_once_with_no_report_and_whichever_nodes_di
         cluster.run(node);
         cluster.settle().await;
     }
-    let expected = serde_json::json!({"fired": 30, "merged": 0, "stored": 30, "refused": 0, "pending": 0});
+    let expected =
+        serde_json::json!({"fired": 30, "merged": 0, "stored": 30, "refused": 0, "pending": 0, "dismissed": 0});
     until("all are counted", async || cluster.get(0, "/api/v1/ledger").await.1["slow"] == expected).await;
 }
 
