@@ -36,7 +36,7 @@ All runs have 60 hosts, three coordinators with links of 6 MB/s, and a capacity 
 | It keeps 6.9 s of its work, and agents offer the rest to a peer too | 80 | Its own copies of the moved traces still took the link until their withdrawals came. |
 | It keeps 5.4 s, and the least window is 400 | 73 | |
 | It keeps 3 s | 16 | New slow traces waited to be pulled for as long as any spare copy waited for the store. |
-| Pulls yield to seals only while too many traces come | See the results | |
+| Pulls yield to seals only while too many traces come | 3 | Not examined. |
 
 The moved traces are not dropped by their first owner, since a host may have died after it pulled them. They go last, and mostly end as conflicts.
 
@@ -63,6 +63,24 @@ Stalls are not a shortage, and the tier made one of them. Each silence of 700 ms
 - **The window can hide the sign that it is full.** Slow seals may fill 0.7 s of it, and the store counted as behind only with a seal older than that. A load of 1.2 times the capacity was then never shed. The model in `admission/tests.rs` found that, and also a flood that began as an outage ended.
 - I expected a token bucket at the capacity to be needed. It is not: in a flood the share is the pace, and outside one the windows are enough.
 
+## What a tester who had not written it found
+
+| Find | Fix |
+| --- | --- |
+| A store that came back slowly from an outage had 3,183 errors refused, where 0.7.0 refused none. The last 7 s of errors were compared with the present capacity, and everything older than 1.5 s was refused. | A period counts only if its errors outran its own commits, outside an outage. A flood refuses only what came with it. |
+| With half of the shards leaderless after an outage, their seals filled the window for good. A slow trace's later revision could wait out a whole flood of errors. | A few seals leave out of turn. |
+| Errors were refused for 15 s after the capacity was back. | While it sheds, the capacity returns quickly to the best rate of the last minute. |
+| One coordinator's errors were refused while a peer stored slow traces. | Such an error goes to that peer. |
+| A new coordinator was the only measure of reach beside loaded peers. | The measure is the median wait. |
+| With pools of 6 MiB and no bottleneck, 1,676 slow traces were refused against 0.7.0's 366, though 89% were complete in time against 79%. With 8 MiB, 21 gaps for a first export were untrue. | None. Crowded hosts cut the share of slow traces straight to 1/64. A gradual cut is untried, and so is the cause of those gaps. |
+
+Only the first was shown on processes. The fixes were checked in the model, and not on processes.
+
+## The starved tier
+
+The simulator's tier that takes 50 ms over each message ended its triggers within 40 minutes in 16 of 22 runs on 0.7.0, and in 9 of 20 with the rule. Repeating no offer to an overloaded coordinator gave 8 of 20.
+The cause was the weights: every sync is late there, so each coordinator lost its weight in turn, and its whole queue moved. Agents now move nothing for a weight of zero while every coordinator is overloaded and late. All 20 runs then end.
+
 ## Options that were not built
 
 | Option | Why not |
@@ -80,5 +98,6 @@ and they to theirs. That needs links between agents, or a relay that needs no tr
 ## What is left
 
 - The tests for load that decide a trace's patience (`is_storm`, `is_behind`, `is_overloaded` and the others in `fleet/mod.rs`) are still there, and are now fed by this rule.
-- The agent's `backoff.rs` and `patience.rs` are still there, and an unanswered offer is still repeated after 2 s.
+- The agent's `backoff.rs` and `patience.rs` are still there, and an unanswered offer is still repeated after 2 s unless its coordinator is overloaded.
+- Without pacing, 4% of traces need a hold after a loss of power, against 1.5% of slow ones before. An agent takes a trace for pinned 1.7 s after its trigger, where a coordinator used to say so.
 - Nothing here has run at full size.

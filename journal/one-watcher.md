@@ -1,6 +1,6 @@
 # One watcher, with one cursor for each host
 
-**This design is written and not merged.** It is on the branch `core-one-watcher`, and [the whole simulator has yet to run on it](#what-is-left-before-a-merge). The paths below are that branch's.
+**This design is written and not merged.** It is commit 9bb23307, and [the whole simulator has yet to run on it](#what-is-left-before-a-merge). The paths below are that commit's.
 
 The watch for late work is written twice. A sealer keeps sets of rounds for each host, in `looks.rs` and `unkept.rs`. An heir keeps a position in its batches, in `inherited.rs`, with other rules. So [the watch that failed open](bugs/the-watch-failed-open.md) was fixed twice, and [an heir doubts a busy host](bugs/an-heir-doubts-a-busy-host.md) because only the sealer repeats its looks.
 

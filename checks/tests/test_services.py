@@ -120,8 +120,9 @@ class Services(Judged):
         for cls, is_silent in product(("error", "undecided", "cleared"), (False, True)):
             is_right = cls == ("undecided" if is_silent else "cleared")
             self.assertEqual(findings(lost("host-0"), cls, is_silent), set() if is_right else {"wrong class"})
-        for wrong in (lost("host-2"), Listed("host-1", "error", 105, rule="failed")):
-            self.assertEqual(findings(wrong, "cleared", False), {"listed trigger never fired"})
+        self.assertEqual(findings(lost("host-2"), "cleared", False), {"listed trigger never fired"})
+        failed = Listed("host-1", "error", 105, rule="failed")
+        self.assertEqual(findings(failed, "cleared", False), {"listed trigger never fired", "wrong class"})
 
     def test_a_silent_hosts_request_is_not_cleared_if_it_failed_or_another_host_is_lost(self) -> None:
         for cls, has_failed in product(("undecided", "cleared"), (False, True)):
