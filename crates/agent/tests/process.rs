@@ -187,6 +187,7 @@ fn collected_before_goodbye(this_test: &str, work: impl FnOnce(&Path)) -> Vec<Tr
 #[test]
 fn a_host_that_leaves_just_after_its_application_has_died_fires_the_crash() {
     let die = |data_dir: &Path| {
+        let _no_spawning = support::SPAWNING.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
         let writer = Writer::create(data_dir, 1 << 20, &Default::default()).unwrap();
         let (header, mut begin) = (Header { trace: 7.into(), visit: 1, source: 0, flags: flag::AUTOMATIC }, Vec::new());
         let body = Body::Begin { start_unix_ns: 1, parent_span: 0, start_boot_ms: 0, trail: b"", operation: b"op" };

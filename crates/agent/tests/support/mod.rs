@@ -88,6 +88,7 @@ impl AgentProcess {
             "--name=host\n--http={http}\n--data-dir={data_dir}\n--coordinators={coordinator}\n\
              --otlp-grpc=127.0.0.1:0\n--otlp-http={otlp}\n{flags}"
         );
+        let _spawning = SPAWNING.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
         Self { child: command(&flags).stdout(Stdio::null()).spawn().unwrap(), http, otlp }
     }
 
@@ -306,3 +307,7 @@ fn serve(
         input.drain(..used.unwrap());
     }
 }
+
+/// A child has this process's descriptors until it has begun its program. So a ring that is open as another test starts an agent
+/// stays locked for that moment, and its writer passes for alive.
+pub static SPAWNING: std::sync::Mutex<()> = std::sync::Mutex::new(());

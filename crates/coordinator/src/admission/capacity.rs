@@ -126,6 +126,8 @@ pub(crate) struct Load {
     pub export_wait: Micros,
     /// Hosts that many traces cross will soon be short of pins.
     pub are_hosts_crowded: bool,
+    /// Many hosts have lately answered late, and not just fallen silent.
+    pub are_many_heard_slowly: bool,
 }
 
 #[derive(Debug)]
@@ -211,12 +213,6 @@ impl Capacity {
         self.flood_from..self.flood_from.max(now - LONGEST_WAIT_IN_A_FLOOD)
     }
 
-    /// The share that it wants, unless only its hosts' lateness has lowered that.
-    pub(crate) fn share_in_time(&self, now: Instant) -> f64 {
-        let is_only_crawling = now - self.crawled_at < PROBED_FOR && now - self.measured_at >= NO_ROOM_FOR;
-        if is_only_crawling { 1.0 } else { self.shares().wanted.fraction() }
-    }
-
     /// More traces come than it can commit, and it does not know yet whether that will last.
     pub(crate) fn may_be_flooded(&self) -> bool {
         self.is_exceeded && self.bottleneck == Bottleneck::Commits && self.shares().highest_shed().is_none()
@@ -293,7 +289,7 @@ impl Capacity {
         shares.kept = self.share_to_keep(load, now);
         shares.wanted = share_of(room - other, own).min(shares.slow).min(shares.kept);
         // So few traces fill no window and show no rate. If their hosts answer late all the same, a peer may do better.
-        if windows.0.are_hosts_very_late() && load.traces < FEW_TRACES {
+        if windows.0.are_hosts_very_late() && load.are_many_heard_slowly && load.traces < FEW_TRACES {
             self.crawled_at = now;
         }
         if now - self.crawled_at < PROBED_FOR {

@@ -120,7 +120,7 @@ impl Rig {
         self.commits.is_queue_here = self.pulls.is_queue_here();
         self.commits.end_period(PERIOD, self.now);
         let (traces, queued) = (self.traces.len() as u64 - self.ended, self.queued.iter().flatten().count() as u64);
-        let load = Load { arrivals: self.arrivals, traces, queued, export_wait: WAIT, are_hosts_crowded: false };
+        let load = Load { arrivals: self.arrivals, traces, queued, export_wait: WAIT, ..Load::default() };
         self.capacity.end_period(load, (&self.pulls, &self.commits), PERIOD, self.now);
         self.told.push_front(self.capacity.shares());
         let Some(highest) = self.capacity.flooded_rank() else { return };

@@ -75,6 +75,7 @@ impl Coordinator {
             traces,
             queued: backlog,
             export_wait: Micros::from(settings.export_delay).min(DEADLINE) * 9 / 10,
+            are_many_heard_slowly: fleet.are_many_heard_slowly(*now),
             are_hosts_crowded: fleet.are_busy_hosts_crowded(*now),
         };
         if self.capacity.end_period(load, (&self.pulls, &self.commits), elapsed, *now) {
@@ -97,7 +98,7 @@ impl Coordinator {
 
         let weight = if self.tier.version > 0 { self.weight } else { FULL_WEIGHT };
         fleet.note_load(traces, are_hosts_late || self.capacity.has_standing_queue(*now), round_trip, *now);
-        fleet.set_congestion(are_hosts_late, (f64::from(weight) * self.capacity.share_in_time(*now)) as u8, *now);
+        fleet.set_congestion(are_hosts_late, (f64::from(weight) * shares.wanted.fraction()) as u8, *now);
         fleet
             .note_full(self.pulls.are_hosts_very_late() || bottleneck == Bottleneck::Pulls || !shares.has_room(), *now);
         fleet.keeps_waits = !self.capacity.can_skip_waits(traces, *now);

@@ -364,6 +364,12 @@ impl Fleet {
         self.iter().filter(|(_, host)| host.link.is_some() && !is_late(host)).count()
     }
 
+    /// Whether a quarter of the hosts have lately answered late.
+    pub(crate) fn are_many_heard_slowly(&self, now: Instant) -> bool {
+        let slow = self.hosts.iter().filter_map(|host| host.link.as_deref()).filter(|link| link.is_heard_slowly(now));
+        4 * slow.count() >= self.len()
+    }
+
     /// Whether the hosts that will soon be short of pins have a noticeable part of this coordinator's work.
     pub(crate) fn are_busy_hosts_crowded(&self, now: Instant) -> bool {
         let (mut crowded, mut all) = (0, 0);
@@ -406,8 +412,7 @@ impl Fleet {
         let is_prompt = |link: &Link| link.round_trip < PROMPT && now - link.ponged_at <= SILENCE;
         let is_cut_off = !self.hosts.iter().filter_map(|host| host.link.as_deref()).any(is_prompt);
         self.is_isolated = is_cut_off && (self.is_isolated || now - self.store_heard_at > SILENCE);
-        let slow = self.hosts.iter().filter_map(|host| host.link.as_deref()).filter(|link| link.is_heard_slowly(now));
-        let is_troubled = self.is_isolated || (is_cut_off && 4 * slow.count() >= self.len());
+        let is_troubled = self.is_isolated || (is_cut_off && self.are_many_heard_slowly(now));
         for (host, outbox) in self.hosts.iter().zip(&self.outboxes.by_host) {
             let Some(link) = host.link.as_deref() else { continue };
             let owed = link.pings.front().map(|&sent| now - sent.max(self.listening_since));
