@@ -188,7 +188,9 @@ impl Turn<'_> {
         let Some(mut collection) = self.table.close(ticket) else { return };
         let (shared, trace) = (&mut self.shared, collection.trace);
         collection.spool.close(shared);
-        let unmade = collection.history.revisit.filter(|_| outcome(HostId::API, 0) == Outcome::Later);
+        // A stored trace that has been forgotten here can be refused as a new one, with its revisit unmade.
+        let is_unjudged = matches!(outcome(HostId::API, 0), Outcome::Later | Outcome::Refused { .. });
+        let unmade = collection.history.revisit.filter(|_| is_unjudged);
         if let Some(revisit) = unmade.max(collection.history.next_revisit) {
             shared.defer(Effect::Revisit(trace, revisit));
         }
