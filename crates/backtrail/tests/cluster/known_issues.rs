@@ -1,4 +1,4 @@
-//! Open bugs in who belongs to the fleet. Each test must fail at its last assertion, and README.md lists it.
+//! Open bugs in who belongs to the fleet. Each test must fail at its last assertion, and is in docs/known-issues.md.
 
 use backtrail_sdk::{Class, Inbound, Reason, TraceId};
 use rustix::process::Signal;
