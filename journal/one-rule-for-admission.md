@@ -52,6 +52,21 @@ The moved traces are not dropped by their first owner, since a host may have die
 
 Stalls are not a shortage, and the tier made one of them. Each silence of 700 ms moved a coordinator's whole six seconds of traces to its peers, at 8,000 offers a second.
 
+## Where it stands
+
+Each cell is one run on a busy machine, with a build from before the tester's fixes below. No case has had its three runs of three. [0.7.0's figures](pressure-on-one-machine.md#070) have the same sizes.
+
+| Scenario | Links | CPU |
+| --- | --- | --- |
+| `pressure-zone` | Passes | Passes |
+| `pressure-slow` | 3 traces late | 846 late. **0.7.0 passes.** |
+| `pressure-twice` | Passes | Not run |
+| `pressure-thrice` | Passes | 75 errors late |
+| `pressure-errors` | 89% of the capacity, against 90% | Not run |
+| `pressure-stalls` | 47 to 70% whole, and some runs refuse triggers | 58% whole. **0.7.0 has 70%.** |
+
+`pressure-burst` and `pressure-outage` have not run with the rule.
+
 ## What failed, and wrong guesses
 
 - **A window of one second's pulls collapses beside slow hosts.** With a quarter of the hosts 1.5 s late at any load, the window followed the rate down from 500 to 25 traces a second. That is one way in which pressure lowered the rate. Hosts that are late while the quickest quarter is prompt now get 2 s, and at least 2,000 walks.
