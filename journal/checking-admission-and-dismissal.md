@@ -29,10 +29,28 @@ Not run: the black-box scripts as a whole, any timing on a machine that ran noth
 
 ## Tests that got weaker
 
-- The bound on holds after a loss of power is now a known issue: 4%, against 1.5%.
-- The simulator allows 8 s for recovery from an overload, where it allowed 1.2 s.
-- The test that a handover needs proof of a pin went with that proof.
-- The unit tests of floods, room, the limit, commits and the balancer went with their code, and the model replaces them only in part. `Pulls` has no unit test.
+Two reviewers who had written none of it read the changed tests, and ran nothing. **These changes are not as strict as what they replaced, and are not yet mended.**
+
+| Test | What it lost |
+| --- | --- |
+| `survivors_with_a_third_to_spare_…` | Its bound on holds failed, at 4% against 1.5%, and became a known issue. Its replacement measures something else. That was cut from six seeds to the original's one, and a few slow traces can miss their 10 s. |
+| `a_coordinator_wants_few_traces_…` | Recovery may take 8 s, where it had 1.2 s, and the backlog 8 s, where it had 0.8 s. Nothing checks against recovering early. |
+| `known_issue_a_storm_whose_pins_fit_…` | It was a known issue before the rule, and passed for a while with it. It is a known issue again, over 20 seeds where it had 6. Which seeds fail was not recorded. |
+| The end of shedding | It may take 10 s, where it had 1 s. A slow store is tested at 188 traces/s, where it was at 3,000. |
+| The lab's slow scenarios | The wait is on, so their limits on the p99 rose by 5.4 s. |
+| The lab's checker, in `pressure-*` only | Any stall within 22 s excuses the cause `unreachable`, and any host may be `late`. Reading back takes a sample of 10 s. |
+
+Of the 50 tests that c33a9004 deleted or rewrote, 10 tested only a deleted mechanism and 24 have a successor. The other 16 leave these unguarded:
+
+- few holds after a loss of power;
+- a queue that stops growing before hosts are short of pins;
+- no refusal in a short outage, a failover or a stall;
+- no throttling for stalled hosts, a store's stall of a second, or harmless delay;
+- no work moved by a stumble, and little by 2 s without a sync;
+- unequal coordinators that stay timely, busy and stable.
+
+The new model has one coordinator and no walks, and `Pulls` has no unit test. `pressure-stalls` and `pressure-slow` fail in just these places, so a model with several coordinators and stalls should come before more tuning.
+The same commit dropped three known issues with no sign that they were fixed. They have a row again.
 
 No tester tried to break the last fixes to admission.
 
