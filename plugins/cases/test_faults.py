@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import threading
+import time
 from contextlib import ExitStack, closing
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
@@ -204,6 +205,10 @@ def test_a_go_build_with_no_overlay_is_named_with_its_cure_until_it_is_cleared(o
     plain.close()
     wait_for(lambda: run("clear-service", "rates"), lambda done: done.stdout.startswith("Cleared rates on 1 host"))
     assert "NO COUNTS" not in run("status").stdout
+    # The host vouches only for requests that began after the clearing. One from outside may have begun a minute ago.
+    [gap] = fleet.first(get(f"{other}/fail")).stored["gaps"]
+    assert (gap["host"], gap["reason"], gap["cause"]) == ("host-0", "unverified", "evicted")
+    time.sleep(62)
     assert fleet.first(get(f"{other}/fail")).is_complete
 
 
