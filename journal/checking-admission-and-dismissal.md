@@ -7,9 +7,9 @@ This file says what was checked after those changes and the first part of the bu
 The first run of `.ci/run` on the merged work, at 07e02238, failed in six tests: four of the simulator, one of the balancer, and one of the ledger's JSON. Its later stages, run by hand, failed twice more: a dashboard named a deleted metric, and a checker's unit test had an old expectation.
 Each crate had passed its own tests. The simulator's four came from the new admission, which had been checked in the lab and in its model only.
 
-The second run, at 1226151a, passed the linters and every suite but one of the 356 shared cases, and so did not reach the upgrade and the history check.
+The second run, at 1226151a, passed the linters and every suite but one of the 356 shared cases, and so did not reach the upgrade and the history check. Both passed when run by hand on that build.
 That case wanted a `complete` trace at once after `clear-service`. Since 88c628b4 a host vouches only for requests that began after the clearing, and a request from outside may have begun a minute ago.
-I first took it for a race and waited 1.5 s, which failed six times of six. The case now wants that gap at once, and a `complete` trace after the minute. Nobody else has reviewed that change.
+I first took the failure for a race and waited 1.5 s, which failed six times of six. The case now wants that gap at once, and a `complete` trace after the minute. Nobody else has reviewed that change.
 
 Not run: the black-box scripts as a whole, any timing on a machine that ran nothing else, and anything on separate machines. So there is no table yet of where the time goes at full size. `duplicates` reports 54 pairs, which nobody has read.
 
