@@ -63,5 +63,18 @@ So the build reports itself `unfit`, and its host is `unverified`. `BACKTRAIL_WR
 - x/net's `h2c` serves a whole connection inside one request, so the boundary passes that request over and never sees its streams. They need `Handler`, and nothing notices if they lack it. x/net's own HTTP/2 client is unseen too.
 - Go refuses an overlay for a toolchain inside `GOMODCACHE`.
 - A URL that a middleware excludes gets the stand-in's span, since the boundary cannot tell an exclusion from no middleware.
-- A pool's worker that calls with no context belongs to no request that the plug-in can find (`a_go_workers_call_with_no_context_leaves_a_gap`).
 - The gap says `no_counts`, as for a stock SDK. Only the agent's log gives the cure.
+
+## Whose job a worker does
+
+A call with no context was known only by its goroutine's ancestry. Two more hand-overs are exact, and the overlay now follows them.
+`time.AfterFunc` carries the mark of the goroutine that set it. A channel that hands a value to a waiting goroutine names the sender's request as that goroutine's giver.
+A giver counts only while its request is open, since net/http's read loops keep an old request's mark and wake every poller.
+
+The rest cannot be both sound and quiet. Take a goroutine that wakes, reads a word of memory and makes a call while a request is open. If the request wrote that word, the call is its job. If not, the goroutine is a poller. The runtime and net/http see the same events in both programs, so only a trace of memory accesses could tell them apart.
+
+| Option for those calls | Why not |
+| --- | --- |
+| A gap in every open request | Each leader election, metrics push or credential refresh would spoil the traces in flight. A job that runs after its request would still be missed. |
+| The same, only for goroutines that a request has ever woken | An error reporter's worker is such a goroutine, so each failure would spoil its neighbours. |
+| A mark for each slot of a buffered channel | Exact, and not built. It doubles the writes of every buffered send in the program, and misses queues behind a mutex. |

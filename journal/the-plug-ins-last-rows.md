@@ -56,6 +56,7 @@ Python's and Node's heartbeats carry no reason, so they are listed like a stock 
 Waiting a horizon after the command would not cover a later manual trigger. So the clearing counts as a loss of records, and the host vouches only for later requests.
 
 **`test_a_grpc_server_answers_a_stray_trail` failed now and then,** in 8 of 250 calls to a server that aborts. gRPC's asyncio client sets empty initial metadata when a stream's status is handled first, and then discards the real ones. With a synchronous client none of 1,000 calls failed.
-The plug-in's own asyncio client loses the reply in the same way, which is now a known issue. Servers could repeat the reply among the trailers, which that client already reads.
+The plug-in's own asyncio client lost the reply in the same way. It now wraps the function of gRPC's Cython layer that receives the metadata, so it reads the reply before the call discards it. Repeating the reply among the trailers would have needed a change to every language's server.
 
-**A proxy that answers 404** until the first agent starts cost a Python service the failed request that it served meanwhile. With 503 nothing was lost. That is a known issue too.
+**A proxy that answers 404** until the first agent starts cost a Python service the failed request that it served meanwhile. With 503 nothing was lost. Node had the same fault.
+A 404 for the crumb shows only that the endpoint is no agent now. Both plug-ins now keep their spans in the outbox, as Go does, until the endpoint takes an empty export. The exporter still gets its copies, since a Collector behind a path or TLS may never pass that test.

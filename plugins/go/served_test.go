@@ -7,8 +7,11 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"net/http/httputil"
+	"regexp"
+	"runtime"
 	"runtime/pprof"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -233,13 +236,58 @@ func TestCallsWithNoContextAfterTheHandlerLeaveOneGap(t *testing.T) {
 	assert.Equal(t, request.TraceId, agent.last().TraceId)
 }
 
-func TestKnownIssueOfAWorkersCallWithNoContext(t *testing.T) {
+// waitUntilIdle returns once a goroutine of the test waits for a job.
+func waitUntilIdle(t *testing.T) {
+	idle := regexp.MustCompile(`\[chan receive\]:\nbacktrail\.` + t.Name() + `\.func`)
+	require.Eventually(t, func() bool {
+		stacks := make([]byte, 1<<20)
+		return idle.Match(stacks[:runtime.Stack(stacks, true)])
+	}, time.Minute, time.Millisecond)
+}
+
+func TestAWorkersCallWithNoContextLeavesAGapOnlyWhileItsGiverIsOpen(t *testing.T) {
 	needOverlay(t)
-	agent, api, jobs := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool)
-	go func() { <-jobs; fetch(context.Background(), http.DefaultTransport, api); close(jobs) }()
-	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { jobs <- true; <-jobs }))
+	agent, api, jobs, done := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool), make(chan bool, 1)
+	defer close(jobs)
+	go func() {
+		for range jobs {
+			fetch(context.Background(), &http.Transport{}, api)
+			done <- true
+		}
+	}()
+	waitUntilIdle(t)
+	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { jobs <- true; <-done }))
 	agent.last()
-	knownIssue("a_go_workers_call_with_no_context_leaves_a_gap", t, strings.Contains(agent.log(), "call request"))
+	jobs <- true
+	<-done
+	assert.Equal(t, 1, strings.Count(agent.log(), "call request"))
+}
+
+func TestATimersCallWithNoContextLeavesAGap(t *testing.T) {
+	needOverlay(t)
+	agent, api, done := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool)
+	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		time.AfterFunc(time.Millisecond, func() { fetch(context.Background(), http.DefaultTransport, api); close(done) })
+		<-done
+	}))
+	agent.last()
+	assert.Contains(t, agent.log(), "call request")
+}
+
+func TestKnownIssueOfAQueuedJobsCallWithNoContext(t *testing.T) {
+	needOverlay(t)
+	agent, api, done := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool)
+	var hasJob atomic.Bool
+	go func() {
+		for !hasJob.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		fetch(context.Background(), &http.Transport{}, api)
+		close(done)
+	}()
+	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { hasJob.Store(true); <-done }))
+	agent.last()
+	knownIssue("a_queued_go_jobs_call_with_no_context_leaves_a_gap", t, strings.Contains(agent.log(), "call request"))
 }
 
 func TestAServerWithNoHandlerPassesNoCopiedTrailOn(t *testing.T) {

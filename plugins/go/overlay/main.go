@@ -1,4 +1,4 @@
-// Overlay prepares the plug-in's hooks for this toolchain's net/http and runtime, and prints the file that go build's -overlay takes.
+// Overlay prepares the plug-in's hooks for this toolchain's net/http, time and runtime, and prints the file that go build's -overlay takes.
 //
 //	go build -overlay "$(go run backtrail/overlay)"
 package main
@@ -22,6 +22,9 @@ var hooks string
 //go:embed marks.go.txt
 var marks string
 
+//go:embed timers.go.txt
+var timers string
+
 // patch puts text after the one place in a file that has the anchor. None adds a line, so stack traces stay true.
 type patch struct{ file, anchor, text string }
 
@@ -42,9 +45,11 @@ var patches = []patch{
 	{"net/http/h2_bundle.go", "http2ConnectionError(http2ErrCodeProtocol))\n\t}\n\tif st != nil {", "st.backtrailCut.note(backtrailReset);"},
 	{"net/http/h2_bundle.go", "func (sc *http2serverConn) closeStream(st *http2stream, err error) {", "st.backtrailNote(err);"},
 	{"net/http/h2_bundle.go", "\trws.handlerDone = true\n\t", "rws.stream.backtrailEnd.tell(w.FlushError()) // In place of "},
-	{"runtime/runtime2.go", "labels          unsafe.Pointer", "; backtrailMark any"},
-	{"runtime/proc.go", "\tgp.labels = nil", "; gp.backtrailMark = nil"},
-	{"runtime/proc.go", "newg.labels = mp.curg.labels", "; newg.backtrailMark = mp.curg.backtrailMark"},
+	{"runtime/runtime2.go", "labels          unsafe.Pointer", "; backtrailMark, backtrailGiver any"},
+	{"runtime/proc.go", "\tgp.labels = nil", "; gp.backtrailMark, gp.backtrailGiver = nil, nil"},
+	{"runtime/proc.go", "newg.labels = mp.curg.labels", "; newg.backtrailMark, newg.backtrailGiver = mp.curg.backtrailMark, mp.curg.backtrailGiver"},
+	{"runtime/chan.go", "func send(c *hchan, sg *sudog, ep unsafe.Pointer, unlockf func(), skip int) {", "backtrailGive(sg.g);"},
+	{"time/sleep.go", "func AfterFunc(d Duration, f func()) *Timer {", "f = backtrailCarry(f);"},
 }
 
 func main() {
@@ -82,7 +87,7 @@ func prepare() (string, error) {
 }
 
 func patched(source string) (map[string]string, error) {
-	files := map[string]string{"net/http/backtrail.go": hooks, "runtime/backtrail.go": marks}
+	files := map[string]string{"net/http/backtrail.go": hooks, "runtime/backtrail.go": marks, "time/backtrail.go": timers}
 	for _, p := range patches {
 		if files[p.file] == "" {
 			text, err := os.ReadFile(filepath.Join(source, p.file))

@@ -45,8 +45,11 @@ class Unauthorized extends Error {}
 /** The endpoint has answered as neither an agent does, nor a proxy whose agent is down. */
 class Stranger extends Error {}
 
+/** @type {(error: unknown) => boolean} */
+const isOtherProtocol = (error) => /^HPE_/.test(Object(error).code);
+
 /** @type {(error: unknown) => boolean} Also for an answer in another protocol, or one that is not JSON. */
-const isStrangers = (error) => error instanceof Stranger || error instanceof SyntaxError || /^HPE_/.test(Object(error).code);
+const isStrangers = (error) => error instanceof Stranger || error instanceof SyntaxError || isOtherProtocol(error);
 
 /**
  * @param {string} endpoint
@@ -97,6 +100,16 @@ async function send(url, body) {
   const status = Number(response.statusCode);
   const Failure = !body && status < 500 ? Stranger : status === 400 || status === 413 ? Refusal : Error;
   throw new Failure(`${method} ${url} answered ${response.statusCode}`);
+}
+
+/**
+ * Posts an empty export, unless the endpoint's last answer was in another protocol, such as gRPC.
+ * @param {string} address
+ * @param {unknown} error
+ * @returns {Promise<boolean>}
+ */
+async function takesExports(address, error) {
+  return isOtherProtocol(error) || send(`http://${address}/v1/traces`, Buffer.alloc(0)).then(() => true, () => false);
 }
 
 /**
@@ -158,4 +171,4 @@ class Hotline {
   }
 }
 
-module.exports = { Hotline, PROCESS, Refusal, SUPPRESS_TRACING, Unauthorized, addressOf, agentAddress, agentHeaders, ask, askAndWait, isStrangers, ownWork, send };
+module.exports = { Hotline, PROCESS, Refusal, SUPPRESS_TRACING, Unauthorized, addressOf, agentAddress, agentHeaders, ask, askAndWait, isStrangers, ownWork, send, takesExports };

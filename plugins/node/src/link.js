@@ -29,6 +29,8 @@ class Link {
   #introduction;
   /** The endpoint has answered as no agent does. It may be a Collector, which passes the exporter's spans on. */
   #isMisdirected = false;
+  /** The endpoint has shown that it takes exports. Until then it may be a proxy whose agent has yet to start. */
+  #isCollector = false;
   #hooks;
   #folder = resolve(process.env.BACKTRAIL_DATA_DIR || "/dev/shm/backtrail", "rings");
   /** @type {Outlet | undefined} The one in the agent's folder. */
@@ -81,10 +83,11 @@ class Link {
       }
       this.#attach(this.#folder);
     }
-    if (this.#ring || !this.#introduction) return this.#ring;
+    if (this.#ring || (!this.#introduction && (this.#isCollector || this.#mayAwaitAgent()))) return this.#ring;
+    if (!this.#introduction) this.copyStamp = `copy 0 ${agent.PROCESS}`;
     if (!this.#relayed) {
       this.#relayed = native.Outlet.relayed(this.#hooks.origin);
-      this.#relayed.introduce(...this.#introduction);
+      if (this.#introduction) this.#relayed.introduce(...this.#introduction);
       this.#relay = this.#relayed.takeRelay();
     }
     return this.#relayed;
@@ -174,7 +177,10 @@ class Link {
       for (const line of this.#ring ? [] : [this.#outbox.hotline, this.#outbox.overflow]) await line.keepOpen(this.address);
     } catch (error) {
       this.#introductionExpires = 0;
-      if (agent.isStrangers(error)) this.#noteStranger();
+      if (agent.isStrangers(error)) {
+        this.#noteStranger();
+        if (!this.#introduction) this.#isCollector ||= await agent.takesExports(this.address, error);
+      }
       if (error instanceof agent.Unauthorized) {
         const advice = "Set OTEL_EXPORTER_OTLP_HEADERS to authorization=Bearer%20TOKEN";
         return this.#warn(`The Backtrail agent at ${this.address} answers 401, since it wants its token. ${advice}`);

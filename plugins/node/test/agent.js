@@ -10,6 +10,8 @@ const { Relay } = require("../src/native.js");
 const { spansOf, stampOf } = require("./otlp.js");
 
 const OWN = "OWNOWNOWNOWN";
+/** In `agent.up[0]`, makes it take exports and answer all else with 404. */
+const COLLECTOR = 2;
 const { key: KEY } = require("../../../docs/trail-vectors.json");
 
 /** `agent.up[0] = 0` makes it answer 503, and 404 makes it answer that. `agent.received()` gives the spans that were posted to it. */
@@ -70,7 +72,7 @@ if (!isMainThread) {
   const spans = [];
   const server = require("node:http").createServer(async (request, response) => {
     if (request.headers.authorization !== token) return response.writeHead(401).end();
-    if (up[0] === 404) return response.writeHead(404).end();
+    if (up[0] === 404 || (up[0] === COLLECTOR && request.method === "GET")) return response.writeHead(404).end();
     // The SDK's own exporter sends JSON.
     const read = request.headers["content-type"] === "application/json" ? (json) => JSON.parse(json).resourceSpans.flatMap((each) => each.scopeSpans[0].spans) : spansOf;
     const body = request.method === "POST" && (await buffer(request).then(read).catch(() => null));
@@ -83,4 +85,4 @@ if (!isMainThread) {
   parentPort.on("message", () => parentPort.postMessage(spans));
 }
 
-module.exports = { OWN, follow, ringsIn, runAlone, runUntil, stampOf, startAgent };
+module.exports = { COLLECTOR, OWN, follow, ringsIn, runAlone, runUntil, stampOf, startAgent };

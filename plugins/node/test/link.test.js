@@ -7,7 +7,7 @@ const { Link } = require("../src/link.js");
 const native = require("../src/native.js");
 const { originOf } = require("../src/origins.js");
 const { Outbox } = require("../src/outbox.js");
-const { follow, ringsIn, stampOf, startAgent } = require("./agent.js");
+const { COLLECTOR, follow, ringsIn, stampOf, startAgent } = require("./agent.js");
 
 const origin = originOf({ getRawAttributes: () => [] }, { name: "" });
 const HEARTBEAT = "1 1 note 700\n.";
@@ -49,9 +49,19 @@ test("with no agent and no folder, the plug-in makes the folder and its ring", a
 });
 
 test("a process whose endpoint is a Collector makes no folder, and leaves its spans to the exporter", async (t) => {
-  const { agent, link } = await start(t, { up: 404 });
+  const { agent, link } = await start(t, { up: COLLECTOR });
   fs.rmdirSync(agent.rings);
   assert.deepEqual([link.outlet(), fs.existsSync(agent.rings)], [undefined, false]);
+});
+
+test("a span outlasts a proxy that answers 404 until the first agent starts", async (t) => {
+  const { agent, link } = await start(t, { up: 404 });
+  tracerOf(link).startSpan("quote").end();
+  assert.deepEqual([link.copyStamp.slice(0, 7), ringsIn(agent.rings)], ["copy 0 ", []]);
+  agent.up[0] = 1;
+  await link.flush();
+  await link.flush();
+  assert.ok((await agent.received()).map(nameOf).includes("quote"));
 });
 
 test("with no agent and no way to make a folder, spans are left to the exporter", async (t) => {

@@ -28,7 +28,7 @@ const NOTE = "f".repeat(16);
 /** Each span's `origin` is its resource and scope, and is not enumerable. */
 function spansOf(request) {
   const withHexIds = (key, value) => (key.endsWith("Id") ? Buffer.from(value, "base64").toString("hex") : value);
-  const { resourceSpans } = JSON.parse(JSON.stringify(Request.decode(request)), withHexIds);
+  const { resourceSpans = [] } = JSON.parse(JSON.stringify(Request.decode(request)), withHexIds);
   return resourceSpans.flatMap(({ resource, scopeSpans: [{ scope, spans }] }) =>
     spans.map((span) => Object.defineProperty({ kind: 0, ...span, status: span.spanId === NOTE ? undefined : { code: 0, ...span.status } }, "origin", { value: { resource, scope } })),
   );

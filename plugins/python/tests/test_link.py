@@ -11,7 +11,7 @@ from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
-from conftest import INBOUND, KEY, SIGNATURE, TRAIL, KnownIssue, outlines
+from conftest import INBOUND, KEY, SIGNATURE, TRAIL, outlines
 from opentelemetry.sdk.trace.export import BatchSpanProcessor
 from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanExporter
 
@@ -75,6 +75,7 @@ def test_a_process_that_starts_before_its_collector_keeps_its_ring_only_if_an_ag
     link = link_to(sdk, agent)
     assert link.outlet() and (link.copy_stamp == "copy") == has_agent
     monkeypatch.setattr(agent.RequestHandlerClass, "do_GET", lambda handler: handler.send_error(404))
+    agent.up = True
     link.flush()
     assert (link.outlet() is not None, any(agent.rings.glob("*.ring"))) == (has_agent, has_agent)
 
@@ -96,20 +97,23 @@ def test_a_process_that_starts_before_any_agent_makes_the_folder_and_sends_what_
     assert ("early" in [span.get("name") for span in agent.spans]) == (not is_agents)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the proxy passes for a Collector, and refuses the export")
-def test_known_issue_a_span_outlasts_a_proxy_that_answers_404_until_the_first_agent_starts(sdk, agent, monkeypatch):
+def test_a_span_outlasts_a_proxy_that_answers_404_until_the_first_agent_starts(sdk, agent, monkeypatch):
     agent.rings.rmdir()
     with monkeypatch.context() as proxy:
-        proxy.setattr(agent.RequestHandlerClass, "do_GET", lambda handler: handler.send_error(404))
+        for method in ("do_GET", "do_POST"):
+            proxy.setattr(agent.RequestHandlerClass, method, lambda handler: handler.send_error(404))
         monkeypatch.setattr(sdk.processor, "_link", link := link_to(sdk, agent))
         sdk.processor.hub.forget()
         sdk.tracer.start_span("early").end()
+        stamp = link.copy_stamp
+    agent.rings.mkdir()
     agent.mounted = False
     link.flush()
     link.flush()
     sdk.processor.hub.forget()
-    if "early" not in [span.get("name") for span in agent.spans]:
-        raise KnownIssue("only the exporter had the span")
+    assert "early" in [span.get("name") for span in agent.spans]
+    # A Collector behind the proxy could have got it from the exporter.
+    assert stamp.startswith("copy 0 ")
 
 
 def test_without_the_agents_folder_lines_go_by_otlp_after_a_heartbeat_and_wait_for_the_agent(sdk, agent):

@@ -14,7 +14,7 @@ import pytest
 import tornado.web
 import tornado.websocket
 from aiohttp.test_utils import make_mocked_request
-from conftest import INBOUND, KnownIssue, stamps
+from conftest import INBOUND, stamps
 from opentelemetry import propagate, trace
 from opentelemetry.instrumentation import wsgi
 from opentelemetry.instrumentation.grpc import (
@@ -221,8 +221,7 @@ def test_a_grpc_client_records_a_stray_reply(sdk, is_async, kind, fails):
     assert "reply indirect 1 1AAAAAAAAAAAA" in "\n".join(stamps(sdk))
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="gRPC drops initial metadata that the status has overtaken")
-def test_known_issue_a_busy_asyncio_client_records_the_stray_reply_of_a_stream_that_ends_at_once(sdk):
+def test_a_busy_asyncio_client_records_the_stray_reply_of_a_stream_that_ends_at_once(sdk):
     def handler(_, context):
         echo = dict(context.invocation_metadata())["traceparent"].split("-")[2][8:]
         context.send_initial_metadata((("backtrail-trail", STRAY_REPLY.replace("000000aa", echo)),))
@@ -249,8 +248,7 @@ def test_known_issue_a_busy_asyncio_client_records_the_stray_reply_of_a_stream_t
         server.start()
         asyncio.run(call())
         server.stop(None).wait()
-    if "reply indirect 1 1AAAAAAAAAAAA" not in "\n".join(stamps(sdk)):
-        raise KnownIssue("the call has no reply")
+    assert "reply indirect 1 1AAAAAAAAAAAA" in "\n".join(stamps(sdk))
 
 
 def test_an_aiohttp_proxy_does_not_pass_on_its_callees_trail(sdk):

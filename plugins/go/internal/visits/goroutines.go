@@ -13,6 +13,7 @@ import (
 type Marks interface {
 	BacktrailMark() any
 	BacktrailSetMark(mark any)
+	BacktrailGiver() any
 }
 
 // mark stands for a request. A goroutine may keep it for good, so it holds no span.
@@ -31,4 +32,15 @@ func (r Request) MarkGoroutine() (unmark func()) {
 	former := marks.BacktrailMark()
 	marks.BacktrailSetMark(&mark{span: r.Span().SpanContext()})
 	return func() { marks.BacktrailSetMark(former) }
+}
+
+// owner returns the mark of the request for which this goroutine works, or nil. A goroutine that no open request has
+// started works for the one that has handed it a job, while that is open.
+func (p *Processor) owner() *mark {
+	own, _ := p.Marks.BacktrailMark().(*mark)
+	giver, _ := p.Marks.BacktrailGiver().(*mark)
+	if giver != nil && p.IsInRequest(giver.span) && (own == nil || !p.IsInRequest(own.span)) {
+		return giver
+	}
+	return own
 }

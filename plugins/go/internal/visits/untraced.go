@@ -29,7 +29,7 @@ func (p *Processor) CheckCall(call *http.Request) {
 	var isQuery bool
 	if originOf(span).visit != 0 {
 		isQuery, _ = asHTTPQuery(p.places.get(span))
-	} else if owner, _ = p.Marks.BacktrailMark().(*mark); owner == nil {
+	} else if owner = p.owner(); owner == nil {
 		return
 	} else {
 		span = owner.span

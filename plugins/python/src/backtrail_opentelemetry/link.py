@@ -80,6 +80,8 @@ class Link:
         self._introduction: tuple[str, str] | None = parent._introduction if parent else None
         #: The endpoint has answered as no agent does. It may be a Collector, which passes the exporter's spans on.
         self._is_misdirected: bool = parent._is_misdirected if parent else False
+        #: The endpoint has shown that it takes exports. Until then it may be a proxy whose agent has yet to start.
+        self._is_collector: bool = parent._is_collector if parent else False
         #: What an exporter's copy of a recorded span says.
         self.copy_stamp = "copy"
         #: The outlet in the agent's folder.
@@ -141,13 +143,25 @@ class Link:
                     self._folder.parent.mkdir(0o700, parents=True, exist_ok=True)
                     self._folder.mkdir(0o700, exist_ok=True)
                 self._attach(self._folder)
+            elif not self._is_collector:
+                self.copy_stamp = f"copy 0 {self._headers['backtrail-process']}"
+                return self._relayed_outlet()
             return self.ring
         return self.ring or self._relayed_outlet()
 
     def _may_await_agent(self) -> bool:
         return not self._is_misdirected or os.path.exists(self._folder / "trail.key")
 
-    def _note_stranger(self) -> None:
+    def _takes_exports(self) -> bool:
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            self._request("POST", "/v1/traces", b"")
+            return True
+        return False
+
+    def _note_stranger(self, speaks_http: bool) -> None:
+        if self._introduction is None and not self._is_collector and (not speaks_http or self._takes_exports()):
+            self._is_collector = True
+            self._hub.forget()
         with self._attaching:
             self._is_misdirected = True
             if self._introduction is None and not self._may_await_agent() and (guessed := self.ring):
@@ -202,9 +216,9 @@ class Link:
                     self._meet_agent()
                 self.outbox.send(lambda body: self._request("POST", "/v1/traces", body))
             except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
-                self._introduction_expires, self.outbox.agent = 0.0, None
                 if type(error) in (_Stranger, http.client.BadStatusLine, json.JSONDecodeError):
-                    self._note_stranger()
+                    self._note_stranger(speaks_http=type(error) is not http.client.BadStatusLine)
+                self._introduction_expires, self.outbox.agent = 0.0, None
                 if isinstance(error, _Unauthorized):
                     self._warn(_UNAUTHORIZED, self._address)
                 else:

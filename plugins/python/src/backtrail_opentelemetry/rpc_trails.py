@@ -18,7 +18,7 @@ _OURS = "_backtrail"
 
 
 def install() -> None:
-    for patch in (_reply_from_servers, _reply_from_aio_servers, _read_in_clients, _read_in_aio_clients):
+    for patch in (_reply_from_servers, _reply_from_aio_servers, _read_in_clients, _read_in_aio_clients, _read_heads):
         on_import(f"{STOCK}.grpc", patch)
 
 
@@ -165,3 +165,21 @@ def _read_in_aio_clients(stock: ModuleType) -> None:
         return stock_stream(self, span, watched())
 
     interceptor._wrap_unary_response, interceptor._wrap_stream_response = wrap_unary, wrap_stream
+
+
+def _read_heads(_: ModuleType) -> None:
+    """An asyncio stream discards initial metadata that its status has overtaken, so this reads it as it arrives.
+
+    The task that waits for it is made under the call's span, and the stream's first read waits for that task.
+    """
+    core: Any = importlib.import_module("grpc._cython.cygrpc")
+    stock_receive = core._receive_initial_metadata
+
+    async def receive(*args: Any) -> object:
+        metadata = await stock_receive(*args)
+        if getattr(span := get_current_span(), "kind", None) is SpanKind.CLIENT:
+            with suppress(Exception):
+                _note_reply(span, metadata)
+        return metadata
+
+    core._receive_initial_metadata = receive
