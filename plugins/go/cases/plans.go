@@ -6,19 +6,21 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 
 	"go.opentelemetry.io/otel"
+	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/propagation"
-	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 )
 
 var (
 	tracer   = otel.Tracer("cases")
 	released = make(chan struct{}, 1)
+	isTraced = os.Getenv("TRACING") != "none"
 )
 
 func run(ctx context.Context, plan string) (status int, body string) {
@@ -31,7 +33,7 @@ func run(ctx context.Context, plan string) (status int, body string) {
 		consume(rest)
 		os.Exit(1)
 	case "flush":
-		_ = otel.GetTracerProvider().(*sdktrace.TracerProvider).ForceFlush(ctx)
+		_ = otel.GetTracerProvider().(interface{ ForceFlush(context.Context) error }).ForceFlush(ctx)
 	case "panic":
 		panic("out of parcels")
 	case "hang":
@@ -59,6 +61,13 @@ func run(ctx context.Context, plan string) (status int, body string) {
 		go consume(rest)
 	case "unhook":
 		otel.SetTextMapPropagator(propagation.TraceContext{})
+	case "price":
+		price(ctx, rest)
+		return run(ctx, rest)
+	case "allocations":
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return 200, fmt.Sprint(stats.Mallocs, stats.TotalAlloc)
 	case "compute":
 		rounds, rest, _ := strings.Cut(rest, "/")
 		sum := compute(must(strconv.Atoi(rounds)))
@@ -98,6 +107,19 @@ func consume(message string) {
 	ctx := otel.GetTextMapPropagator().Extract(context.Background(), propagation.MapCarrier{"traceparent": parent, "tracestate": state})
 	_, span := tracer.Start(ctx, "consume", trace.WithSpanKind(trace.SpanKindConsumer))
 	span.SetStatus(codes.Error, "out of parcels")
+	span.End()
+}
+
+// price makes a span like that of a query to a database.
+func price(ctx context.Context, parcel string) {
+	if !isTraced {
+		return
+	}
+	_, span := tracer.Start(ctx, "price the parcel", trace.WithAttributes(
+		attribute.String("parcel.id", parcel), attribute.String("parcel.service", "express"), attribute.Int("parcel.grams", len(parcel)),
+		attribute.String("db.system.name", "postgresql"), attribute.String("db.query.text", "SELECT cents FROM tariffs WHERE zone = $1 AND grams >= $2"),
+		attribute.String("customer.tier", "gold"), attribute.Int("zone", 4), attribute.String("currency", "EUR")))
+	span.SetAttributes(attribute.Int("cents", 1250), attribute.Int("rows", 1))
 	span.End()
 }
 
