@@ -143,12 +143,20 @@ func TestACallWithNeitherTransportNorContextLeavesAGapInItsOwnRequest(t *testing
 		_, err := fetch(context.Background(), http.DefaultTransport, url)
 		assert.NoError(t, err)
 	}
-	jobs, done := make(chan string), make(chan bool)
-	go func() { get(<-jobs); done <- true }()
+	// A poller's call is no request's, though one is open.
+	var polled atomic.Pointer[string]
+	done := make(chan bool)
+	go func() {
+		for polled.Load() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		_, _ = fetch(context.Background(), &http.Transport{}, *polled.Load())
+		done <- true
+	}()
 	for _, way := range []struct {
 		call func(string)
 		gaps int
-	}{{get, 1}, {func(url string) { go func() { get(url); done <- true }(); <-done }, 1}, {func(url string) { jobs <- url; <-done }, 0}} {
+	}{{get, 1}, {func(url string) { go func() { get(url); done <- true }(); <-done }, 1}, {func(url string) { polled.Store(&url); <-done }, 0}} {
 		agent, api := start(t), elsewhere(t, http.NotFoundHandler())
 		rawResponse(t, Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { way.call(api) })))
 		agent.last()
@@ -277,15 +285,16 @@ func TestATimersCallWithNoContextLeavesAGap(t *testing.T) {
 func TestKnownIssueOfAQueuedJobsCallWithNoContext(t *testing.T) {
 	needOverlay(t)
 	agent, api, done := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool)
-	var hasJob atomic.Bool
+	jobs := make(chan bool, 1)
 	go func() {
-		for !hasJob.Load() {
+		for len(jobs) == 0 {
 			time.Sleep(time.Millisecond)
 		}
+		<-jobs
 		fetch(context.Background(), &http.Transport{}, api)
 		close(done)
 	}()
-	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { hasJob.Store(true); <-done }))
+	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { jobs <- true; <-done }))
 	agent.last()
 	knownIssue("a_queued_go_jobs_call_with_no_context_leaves_a_gap", t, strings.Contains(agent.log(), "call request"))
 }
