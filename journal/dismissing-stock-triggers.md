@@ -54,10 +54,34 @@ A round that had not settled by the last call was called again, and the last cal
 - I thought that dismissal would end the known issue of a sidecar's call whose parent comes after 20 s. It cannot: a parent that is still running looks like one that died, and doubt stores.
 - I took any healthy server span above a failure for a request that had survived it. Black-box OTLP showed two shapes that 0.7.0 stored and dismissal lost, five of five each. A proxy or an HTTP layer shows 200 around an RPC that failed, so the top must now lie across a call. A browser's failed call lies under the request for its page, so a device's call now ends the chain.
 
+## Three losses that a tester found
+
+Each stored a failed request in 0.7.0, and lost it with the first dismissal.
+
+**A host and its coordinator that die together** lost 8 held triggers of 12 in a trial.
+
+| Option | Why, or why not |
+| --- | --- |
+| A standby coordinator has each suspect | It costs about 50 bytes whatever the fleet's size. But 0.7.0 also survives the loss of a host with all coordinators, or with the only one. |
+| A few hosts keep each whole suspect, and give it to an heir | As cheap, and evidence would decide even then. It survives only as long as one of those few does. It is the lead if the bytes below matter. |
+| **Every host keeps the fingerprints** | Chosen, since any host that 0.7.0 would have asked can then fire. A host keeps the packed list as it came, and reads it only after a loss. It costs about 4 bytes a host for each held trigger: 8 kB at 2,000 hosts (computed), where 0.7.0 sent that much in each of 6.9 roll calls. |
+
+A coordinator's death alone must not store every survived error of its last 6 s. Living hosts give their suspects to an heir, whose lists replace the lost ones. A list is settled at the beat after its dismissals, so only that beat's requests are stored for nothing.
+The renewal goes by trace. So a lost trigger goes unfired if a living host holds another of the same trace and that one is dismissed, which needs a branch that the request did not wait for.
+
+**A call that outlasts its request** now ends the chain, as a producer does. The host compares the two ends, and the coordinator does if a Collector has sent them to different hosts. This also stores a hedged or abandoned call that fails, which plug-ins do not store. A call that nobody awaited, and that happens to end first, looks like a survived error to every tracer.
+
+**A new gateway that dies before it exports.** The belief that an operation is called only from outside is the one place where learning decides what is stored. Without it, a fleet behind an ingress stores all its survived errors. So it is now tested from both ends:
+
+- The callee probes every span while the host's allowance lasts. That is exact up to 10 requests a second.
+- Each operation's roots are probed too, and every look's whole tree is checked. A new gateway's first export therefore ends the belief on all hosts, however small its share of the callee's traffic.
+
+A probe for every request would be exact, but costs a roll call for each. And nothing can tell a gateway that has never exported from an ingress.
+
+The fleet's rates had forgiven one outside finding in 32, since exporters drop spans. One now makes the operation `unattributed` for five minutes. A report could wait for its interval's findings, but coordinators would then list every interval as incomplete for 3 s.
+
 ## What is left
 
-- **Work that a request did not wait for** is dismissed with that request. A call that ends after its request could end the chain, as a producer does. That would also store each hedged or abandoned call that fails, which plug-ins do not store, and its cost was not measured.
-- **A host and its coordinator that die together** lose the held triggers: 8 of 12 in a trial with two coordinators, where 0.7.0 lost none. The other hosts have only a fingerprint and a pin, and offer nothing.
 - **A request with an outside parent is put to every host,** since a new gateway may have appeared above the known entry. That is one fingerprint for each host: about 8 kB at 2,000 hosts, against 32 kB for a stored trace (computed). Notes could narrow it.
 - **The questions are handled on the deciding thread.** `Ancestry` shares nothing with the parts, so it can move to a thread of its own. It was not measured above 2,000 requests a second.
 - **A plug-in that a stock SDK calls with no trail** still counts as an entry, in triggers and rates. Holding its triggers would delay every real failure behind a mesh's inbound proxy, and would judge its routes by the proxy's one threshold.

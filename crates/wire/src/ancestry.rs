@@ -3,6 +3,7 @@
 //! ```text
 //! the span's agent        coordinator            other agents
 //!     Suspects ───────────────►│
+//!                              │  Witness, Keep ────►
 //!                              │  Look ─────────────►     when the exports are due
 //!                              │◄─────────── Outlines
 //!       ◄─────────── Findings  │
@@ -38,13 +39,29 @@ pub enum FromHost {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToHost {
-    /// The host pins these traces for as long as a finding and an offer take, if it has room to spare.
+    /// More of the newest list. The host pins these for as long as a finding and an offer take, if it has room to spare.
     Keep(Fingerprints),
     Look {
         number: u64,
         traces: Fingerprints,
     },
     Findings(Vec<Finding>),
+    /// The newest list of traces with a held trigger. The host fires for them if the list is lost while it stands.
+    Witness {
+        standing: Standing,
+        traces: Fingerprints,
+    },
+    /// A look has found a request above a span of each of these [operations](Suspect::operation).
+    CalledFromInside(Vec<u32>),
+}
+
+/// The numbers of a coordinator's lists that still stand.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Differs after a restart.
+    pub run: u64,
+    pub oldest: u64,
+    pub newest: u64,
 }
 
 /// A 5-byte hash of a span's ID, or zero for none. No ID of a request that has fired nothing leaves its host.
@@ -62,6 +79,7 @@ pub struct Suspect {
     pub number: u64,
     /// Its trace's [`Fingerprint`](backtrail_model::Fingerprint).
     pub fingerprint: u64,
+    /// Zero for a probe of a root, which only shows what that calls.
     pub parent: SpanKey,
     /// A keyed hash of its service and name.
     #[serde(with = "postcard::fixint::le")]
@@ -86,11 +104,13 @@ pub struct HeldTrigger {
     pub rule: RuleTag,
 }
 
-/// The spans that one host has of a trace, with no name, time or attribute.
+/// The spans that one host has of a trace, with no name, date or attribute.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
     pub fingerprint: u64,
     pub steps: Vec<Step>,
+    /// The [operation](Suspect::operation) of each step that is [`mark::CALLED_FROM_OUTSIDE`].
+    pub entries: Vec<(SpanKey, u32)>,
     /// The host has evicted some of them, or left some out.
     pub is_cut: bool,
 }
@@ -100,6 +120,29 @@ pub struct Step {
     pub id: SpanKey,
     pub parent: SpanKey,
     pub marks: u8,
+    /// When a request ended, or a call whose request is on another host. It is in microseconds, on a clock that wraps
+    /// and that starts elsewhere for each trace. Zero for any other span.
+    pub ended: u32,
+}
+
+impl Step {
+    /// The request that made this call, if `find` has the spans between them. A walk takes at most `most` of those.
+    pub fn request(&self, most: usize, find: impl Fn(SpanKey) -> Option<Self>) -> Option<Self> {
+        let above = std::iter::successors(find(self.parent), |step| find(step.parent));
+        above.take(most).find(|step| step.marks & mark::REQUEST != 0)
+    }
+
+    /// Marks a call that ended after its request, which therefore did not wait for it. The two share a clock.
+    pub fn compare_with(&mut self, request: &Self) {
+        let ended = std::mem::take(&mut self.ended);
+        if ended != 0 && request.ended != 0 && ended.wrapping_sub(request.ended) as i32 > 0 {
+            self.marks |= mark::UNAWAITED;
+        }
+    }
+
+    pub fn is_uncompared_call(&self) -> bool {
+        self.ended != 0 && self.marks & mark::REQUEST == 0
+    }
 }
 
 /// The bits of [`Step::marks`].
@@ -108,7 +151,8 @@ pub mod mark {
     pub const REQUEST: u8 = 1;
     /// A consumer's span, or a pushed message's. No caller waits for it.
     pub const MESSAGE: u8 = 2;
-    /// A producer's span, or a browser's or phone's call. No request above it waits for the one below it.
+    /// A producer's span, a browser's or phone's call, or a call that outlasted its request. No request above it
+    /// waits for the one below it.
     pub const UNAWAITED: u8 = 4;
     /// A request that has ended with a whole answer.
     pub const ANSWERED: u8 = 8;

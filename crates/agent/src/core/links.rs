@@ -81,6 +81,9 @@ pub struct Link {
     pub alerts: std::collections::BTreeSet<backtrail_model::Fingerprint>,
     /// As in [`backtrail_wire::ancestry`].
     pub takes_suspects: bool,
+    /// Its lists of suspects, and when it last told of them or was asked for a sign of life.
+    pub standing: backtrail_wire::ancestry::Standing,
+    pub standing_ms: u64,
     pub follower: super::notes::Follower,
     pub out: Vec<ToCoordinator>,
 }

@@ -282,10 +282,10 @@ impl Agent {
                 let is_delivery = is_delivery || is_inner && is_cancelled();
                 rates.shortcuts.insert(by_template(template), Shortcut { row, enters_fleet, outline, is_delivery });
             }
-            let callee = row.filter(|_| holds_triggers && enters_fleet && has_unknown_caller(header, &head));
-            let row = callee.map(|row| rates.callee_row(row)).or(row);
+            let entry = row.filter(|_| holds_triggers && enters_fleet && header.visit == LOOSE_VISIT);
+            let row = entry.filter(|_| has_unknown_caller(header, &head)).map(|row| rates.callee_row(row)).or(row);
             rates.count(row, header, &head, role, is_nested(header, &head, span), has_failed);
-            probed = callee.map(|row| operation_key(&rates.open.rows[row].service, rates.open.rows[row].operation));
+            probed = entry.map(|row| operation_key(&rates.open.rows[row].service, rates.open.rows[row].operation));
         }
         let flags = match is_delivery {
             true if is_cancelled() => flag::ENTRY | flag::CANCELLED,

@@ -1,12 +1,16 @@
 //! What the spans above a suspect prove.
 
 use backtrail_model::HostId;
-use backtrail_wire::ancestry::{Health, Position, Step, Suspect, mark};
+use backtrail_wire::ancestry::{Health, Outline, Position, SpanKey, Step, Suspect, mark};
+
+/// No call lies further below its request. It bounds the work on spans that are each other's parents.
+const MOST_BETWEEN: usize = 256;
 
 /// One trace's spans, as hosts have outlined them in one look.
 #[derive(Debug, Default)]
 pub(super) struct Tree {
     steps: Vec<(Step, HostId)>,
+    entries: Vec<(SpanKey, u32)>,
     /// Some host has left spans out.
     is_cut: bool,
 }
@@ -22,7 +26,8 @@ pub(super) struct Chain {
 }
 
 impl Tree {
-    pub fn add(&mut self, host: HostId, steps: Vec<Step>, is_cut: bool) {
+    pub fn add(&mut self, host: HostId, Outline { steps, entries, is_cut, .. }: Outline) {
+        self.entries.extend(entries);
         self.steps.extend(steps.into_iter().map(|step| (step, host)));
         self.is_cut |= is_cut;
     }
@@ -31,8 +36,27 @@ impl Tree {
         self.is_cut
     }
 
-    pub fn sort(&mut self) {
+    /// Call it once all outlines are in. A Collector may have sent a call and its request to different hosts.
+    pub fn close(&mut self) {
         self.steps.sort_unstable_by_key(|(step, _)| step.id);
+        for place in 0..self.steps.len() {
+            if self.steps[place].0.is_uncompared_call()
+                && let Some(request) = self.request_above(&self.steps[place].0)
+            {
+                self.steps[place].0.compare_with(&request);
+            }
+        }
+    }
+
+    fn request_above(&self, step: &Step) -> Option<Step> {
+        let find = |id| self.spans(id).iter().map(|&(step, _)| step).max_by_key(|step| step.marks & mark::REQUEST);
+        step.request(self.steps.len().min(MOST_BETWEEN), find)
+    }
+
+    /// The operations that pass for called only from outside, though a request lies above them here.
+    pub fn false_entries(&self) -> impl Iterator<Item = u32> {
+        let is_inner = |id| self.spans(id).first().is_some_and(|(step, _)| self.request_above(step).is_some());
+        self.entries.iter().filter(move |&&(id, _)| is_inner(id)).map(|&(_, operation)| operation)
     }
 
     /// An exporter's copies share an ID, and so do the two halves of a Zipkin span.
@@ -42,11 +66,11 @@ impl Tree {
     }
 
     /// In Zipkin's model a call has its callee's ID, so it lies beside the chain and not on it.
-    fn has_calls(&self, id: u64) -> bool {
-        self.steps.iter().any(|(step, _)| step.parent == id && step.marks & mark::REQUEST == 0)
+    fn calls(&self, id: u64) -> impl Iterator<Item = &Step> {
+        self.steps.iter().map(|(step, _)| step).filter(move |step| step.parent == id && step.marks & mark::REQUEST == 0)
     }
 
-    /// The tree must be sorted. A parent that it lacks may be outside the fleet only if every host `has_said`.
+    /// The tree must be closed. A parent that it lacks may be outside the fleet only if every host `has_said`.
     pub fn climb(&self, suspect: &Suspect, has_said: bool) -> Chain {
         let mut chain =
             Chain { health: Health::Unproven, position: Position::Outside, lacks_parent: false, hosts: Vec::new() };
@@ -67,11 +91,14 @@ impl Tree {
             if chain.position == Position::Outside {
                 chain.position = Position::Called;
             }
-            // A request right below such a span is a pushed message, or a device's request.
-            if marks & mark::UNAWAITED != 0 && last & mark::REQUEST != 0 && !suspect.is_message {
+            // A request right below such a span is the top. Any call beside the chain may be the suspect's own.
+            let is_beside = id == suspect.parent && marks & mark::REQUEST != 0;
+            let is_unawaited = marks & mark::UNAWAITED != 0
+                || is_beside && self.calls(id).any(|call| call.marks & mark::UNAWAITED != 0);
+            if is_unawaited && last & mark::REQUEST != 0 && !suspect.is_message {
                 return Some(true);
             }
-            is_past_a_call = is_past_a_call || marks & mark::REQUEST == 0 || self.has_calls(id);
+            is_past_a_call = is_past_a_call || marks & mark::REQUEST == 0 || self.calls(id).next().is_some();
             if marks & mark::REQUEST != 0 {
                 (top, is_top_a_caller, is_unwell, chain.position) = (marks, is_past_a_call, false, Position::Inner);
             }
@@ -106,9 +133,14 @@ mod tests {
 
     /// The suspect's parent is span 1.
     fn climb(spans: &[Span], has_said: bool, is_cut: bool) -> (Health, Position) {
+        let steps = spans.iter().map(|&(id, parent, marks)| Step { id, parent, marks, ended: 0 }).collect();
+        climb_outline(Outline { steps, is_cut, ..Outline::default() }, has_said)
+    }
+
+    fn climb_outline(outline: Outline, has_said: bool) -> (Health, Position) {
         let mut tree = Tree::default();
-        tree.add(HostId(1), spans.iter().map(|&(id, parent, marks)| Step { id, parent, marks }).collect(), is_cut);
-        tree.sort();
+        tree.add(HostId(1), outline);
+        tree.close();
         let suspect = Suspect {
             number: 0,
             fingerprint: 1,
@@ -127,7 +159,7 @@ mod tests {
     fn only_an_unbroken_chain_to_an_answered_top_is_healthy() {
         use Health::*;
         use Position::*;
-        let cases: [(&str, &[Span], _); 23] = [
+        let cases: [(&str, &[Span], _); 24] = [
             ("a healthy root", &[(1, 2, 0), (2, 0, WELL)], (Healthy, Inner)),
             ("a failure between", &[(1, 2, 0), (2, 3, FAILED), (3, 4, 0), (4, 0, WELL)], (Healthy, Inner)),
             ("a failed root", &[(1, 2, 0), (2, 3, WELL), (3, 4, 0), (4, 0, FAILED)], (Unwell, Inner)),
@@ -147,6 +179,7 @@ mod tests {
             ("a sidecar around the suspect", &[(1, 2, WELL), (2, 3, 0), (3, 0, WELL)], (Healthy, Inner)),
             ("a proxy around the root", &[(1, 2, 0), (2, 3, WELL), (3, 0, WELL)], (Healthy, Inner)),
             ("a call with the suspect's ID, as in Zipkin", &[(1, 0, WELL), (5, 1, 0)], (Healthy, Inner)),
+            ("the same, not waited for", &[(1, 0, WELL), (5, 1, UNAWAITED)], (Unproven, Called)),
             ("a consumer", &[(1, 2, 0), (2, 3, WELL | MESSAGE), (3, 0, FAILED)], (Healthy, Inner)),
             ("a producer above the suspect", &[(1, 2, UNAWAITED), (2, 0, WELL)], (Unproven, Called)),
             ("a loop", &[(1, 2, WELL), (2, 1, WELL)], (Unproven, Inner)),
@@ -154,6 +187,17 @@ mod tests {
         ];
         for (case, spans, expected) in cases {
             assert_eq!(climb(spans, true, false), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_call_that_outlasted_its_request_on_another_host_ends_the_chain() {
+        for (call, request, health) in
+            [(7, 9, Health::Healthy), (9, 7, Health::Unproven), (3, u32::MAX, Health::Unproven)]
+        {
+            let spans = [(1, 2, 0, call), (2, 3, 0, 0), (3, 0, WELL, request)];
+            let steps = spans.map(|(id, parent, marks, ended)| Step { id, parent, marks, ended }).into();
+            assert_eq!(climb_outline(Outline { steps, ..Outline::default() }, true).0, health, "{call}, {request}");
         }
     }
 

@@ -10,6 +10,7 @@
 //! | [`Stage::Last`] | Every host, if the request may still have been running | As late as the promised 10 s allow |
 
 mod chain;
+mod lists;
 mod upstream;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,10 +22,11 @@ use backtrail_wire::link::ToAgent;
 use foldhash::{HashMap, HashSet};
 
 use self::chain::Tree;
+use self::lists::Lists;
 use self::upstream::Upstream;
 use crate::fleet::Fleet;
 use crate::ids::HostIndex;
-use crate::time::{Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, Micros, STALL, millis, next_beat};
+use crate::time::{HORIZON, Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, Micros, STALL, millis, next_beat};
 use crate::trace::Common;
 
 const BEAT: Micros = LONGEST_ROUND_INTERVAL;
@@ -50,6 +52,8 @@ struct Case {
     generation: u32,
     came_at: Instant,
     stage: Stage,
+    /// The list in which hosts witness its trigger.
+    list: Option<u64>,
 }
 
 impl Case {
@@ -95,7 +99,9 @@ pub(crate) struct Ancestry {
     pending: HashMap<TraceId, u32>,
     /// Those that were not dismissed, each with when its offer has come. The origin may be lost before it fires.
     firing: VecDeque<(Instant, Case)>,
-    to_keep: Vec<Fingerprint>,
+    lists: Lists,
+    /// As in [`ToHost::CalledFromInside`].
+    false_entries: BTreeSet<u32>,
     findings: BTreeMap<HostId, Vec<Finding>>,
     upstream: Upstream,
     beat_at: Instant,
@@ -108,10 +114,13 @@ impl Ancestry {
         self.pending.contains_key(&trace)
     }
 
-    pub(crate) fn take(&mut self, host: HostIndex, message: FromHost, common: &Common) {
+    pub(crate) fn take(&mut self, host: HostIndex, message: FromHost, common: &mut Common) {
         let (id, generation) = (common.fleet[host].id, common.fleet[host].generation);
         match message {
-            FromHost::Ready => drop(self.ready.insert(id, generation)),
+            FromHost::Ready => {
+                self.ready.insert(id, generation);
+                self.lists.greeting().into_iter().for_each(|message| _ = self.send(id, message, &mut common.fleet));
+            }
             FromHost::Suspects(suspects) => suspects.into_iter().for_each(|it| self.open(host, it, common)),
             FromHost::Fired(numbers) => {
                 numbers.into_iter().for_each(|number| _ = self.unfired.remove(&(id, generation, number)))
@@ -121,7 +130,7 @@ impl Ancestry {
                 look.awaited.remove(&id);
                 for outline in outlines {
                     if let Some(tree) = look.trees.get_mut(&outline.fingerprint) {
-                        tree.add(id, outline.steps, outline.is_cut);
+                        tree.add(id, outline);
                     }
                 }
             }
@@ -138,15 +147,16 @@ impl Ancestry {
         if let Some(HeldTrigger { trace, .. }) = suspect.trigger {
             self.unfired.insert((host.id, host.generation, suspect.number));
             *self.pending.entry(trace).or_default() += 1;
-            self.to_keep.extend((!suspect.is_usually_inner).then_some(Fingerprint(suspect.fingerprint)));
         }
+        let list =
+            suspect.trigger.map(|_| self.lists.enter(Fingerprint(suspect.fingerprint), !suspect.is_usually_inner));
         let came_at = *now - millis(suspect.waited_ms.into());
         let exports = fleet.export_delay().max(Micros::from(settings.export_delay) * 9 / 10);
         let stage = if suspect.is_usually_inner { Stage::Usual } else { Stage::Wide };
         let (origin, epoch, generation) = (host.id, host.info.epoch, host.generation);
         self.cases += 1;
         self.wait(
-            Case { suspect, origin, epoch, generation, came_at, stage },
+            Case { suspect, origin, epoch, generation, came_at, stage, list },
             came_at + exports.min(LATEST_FIRST_LOOK),
         );
     }
@@ -197,13 +207,19 @@ impl Ancestry {
     fn beat(&mut self, common: &mut Common) {
         let now = common.now;
         while let Some((_, case)) = self.firing.pop_front_if(|(until, _)| *until <= now) {
-            self.close(&case);
+            match self.has_fired(&case) || is_in_its_origins_hands(&case, common) {
+                true => self.close(&case),
+                false => self.firing.push_back((now + STALL, case)),
+            }
         }
         self.upstream.forget_old(now);
         self.ready.retain(|&id, _| common.fleet.find(id).is_some());
-        if !self.to_keep.is_empty() {
-            let traces = sorted(std::mem::take(&mut self.to_keep));
-            self.ready.keys().for_each(|&id| _ = self.send(id, ToHost::Keep(traces.clone()), &mut common.fleet));
+        let mut news = self.lists.news(common.store_clock.remote_us(now, now));
+        if !self.false_entries.is_empty() {
+            news.push(ToHost::CalledFromInside(std::mem::take(&mut self.false_entries).into_iter().collect()));
+        }
+        for message in news {
+            self.ready.keys().for_each(|&id| _ = self.send(id, message.clone(), &mut common.fleet));
         }
         let (mut usual, mut wide) = (Vec::new(), Vec::new());
         for (_, cases) in Vec::from_iter(self.waiting.extract_if(..=now, |_, _| true)) {
@@ -274,7 +290,8 @@ impl Ancestry {
 
     fn conclude(&mut self, mut look: Look, common: &Common) {
         let Common { fleet, now, .. } = common;
-        look.trees.values_mut().for_each(Tree::sort);
+        look.trees.values_mut().for_each(Tree::close);
+        self.false_entries.extend(look.trees.values().flat_map(Tree::false_entries));
         let has_all = !look.is_partial && !look.awaited.iter().any(|&id| is_within_reach(id, fleet, *now));
         for mut case in look.cases {
             let (tree, suspect) = (&look.trees[&case.suspect.fingerprint], case.suspect);
@@ -293,6 +310,7 @@ impl Ancestry {
                 }
                 Stage::Wide if is_open && !is_placed && may_be_running && *now < last_at => {
                     case.stage = Stage::Last;
+                    self.list_again(&mut case);
                     self.wait(case, last_at - BEAT);
                     continue;
                 }
@@ -317,14 +335,26 @@ impl Ancestry {
                 });
             }
             match health != Health::Healthy && suspect.trigger.is_some() {
-                true => self.firing.push_back((*now + STALL, case)),
+                true => {
+                    self.list_again(&mut case);
+                    self.firing.push_back((*now + STALL, case));
+                }
                 false => self.close(&case),
             }
         }
     }
 
+    /// It stays open after the rest of its list, whose dismissed requests would be stored if this coordinator were lost.
+    fn list_again(&mut self, case: &mut Case) {
+        if let Some(former) = case.list {
+            self.lists.leave(former);
+            case.list = Some(self.lists.enter(case.fingerprint(), false));
+        }
+    }
+
     fn close(&mut self, case: &Case) {
         self.cases -= 1;
+        case.list.into_iter().for_each(|list| self.lists.leave(list));
         let Some(HeldTrigger { trace, .. }) = case.suspect.trigger else { return };
         self.unfired.remove(&case.key());
         let count = self.pending.get_mut(&trace).expect("each suspect with a trigger is counted");
@@ -349,13 +379,16 @@ fn is_heard_or_gone(id: HostId, fleet: &Fleet, now: Instant) -> bool {
     is_within_reach(id, fleet, now) || fleet.get(id).is_none_or(|host| !host.may_return())
 }
 
-/// `None` while the origin's pool is within reach, and so fires by itself. A coordinator that hears hardly
-/// any host is more likely cut off itself, and would otherwise store every error that a request survived.
-fn orphan(case: &Case, Common { fleet, store_clock, now, .. }: &Common) -> Option<Orphan> {
+fn is_in_its_origins_hands(case: &Case, Common { fleet, now, .. }: &Common) -> bool {
+    is_within_reach(case.origin, fleet, *now) && fleet.get(case.origin).is_some_and(|it| it.info.epoch == case.epoch)
+}
+
+/// `None` while the origin's pool is within reach, and so fires by itself. A coordinator that hears hardly any host is
+/// more likely cut off itself. It waits for them, since it would otherwise store every error that a request survived.
+fn orphan(case: &Case, common @ Common { fleet, store_clock, now, .. }: &Common) -> Option<Orphan> {
     let HeldTrigger { trace, class, kind, rule } = case.suspect.trigger?;
-    let is_back = is_within_reach(case.origin, fleet, *now)
-        && fleet.get(case.origin).is_some_and(|host| host.info.epoch == case.epoch);
-    if is_back || case.suspect.is_usually_inner && fleet.is_mostly_mute(*now) {
+    let waits = case.suspect.is_usually_inner && fleet.is_mostly_mute(*now) && *now < case.came_at + HORIZON / 2;
+    if waits || is_in_its_origins_hands(case, common) {
         return None;
     }
     let id = TriggerId { host: case.origin, epoch: case.epoch, sequence: case.suspect.number };

@@ -138,7 +138,7 @@ impl Coordinator {
             }
             ToCoordinator::Memo(memo) => self.memos.hand_in(host, fleet[host].generation, memo),
             ToCoordinator::Stays(kept) => self.newcomers.hand_in(host, kept, fleet, *now),
-            ToCoordinator::Ancestry(message) => self.ancestry.take(host, message, &self.common),
+            ToCoordinator::Ancestry(message) => self.ancestry.take(host, message, &mut self.common),
             ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
             ToCoordinator::Pong { sent_at_ms, unix_us, stepped_ms } => {
                 fleet[host].take_pong(sent_at_ms, *now);

@@ -7,8 +7,8 @@ use backtrail_wire::store::StoreReply;
 
 use crate::rig::{Rig, TRACE};
 
-const CALL: Step = Step { id: 1, parent: 2, marks: 0 };
-const ROOT: Step = Step { id: 2, parent: 0, marks: mark::REQUEST | mark::ANSWERED };
+const CALL: Step = Step { id: 1, parent: 2, marks: 0, ended: 0 };
+const ROOT: Step = Step { id: 2, parent: 0, marks: mark::REQUEST | mark::ANSWERED, ended: 0 };
 const ENTRY: Step = Step { parent: 99, marks: ROOT.marks | mark::CALLED_FROM_OUTSIDE, ..ROOT };
 
 /// Host 0 has these spans above the suspects of host 1.
@@ -137,6 +137,35 @@ fn a_host_that_is_lost_before_it_acts_on_a_finding_loses_no_trace() {
         rig.run(4_000);
         assert_eq!(rig.core.stats().begun > 0, !has_fired);
         assert_eq!(rig.revisions.is_empty(), has_fired);
+    }
+}
+
+#[test]
+fn every_host_witnesses_a_trigger_until_it_is_dismissed_or_has_had_time_to_fire() {
+    for (steps, open_ms) in [(&[CALL, ROOT][..], 5_400..6_000), (&[CALL], 8_800..9_800)] {
+        let mut rig = fleet(steps);
+        suspect(&mut rig, true);
+        let (since_ms, mut is_settled, mut lists) = (rig.now_ms, false, 0);
+        while !is_settled && rig.now_ms < since_ms + 20_000 {
+            rig.run(100);
+            for message in rig.hosts[3].ancestry.drain(..) {
+                if let ToHost::Witness { standing, traces } = message {
+                    (is_settled, lists) = (standing.oldest > standing.newest, lists + traces.len());
+                }
+            }
+        }
+        assert!(lists > 0 && open_ms.contains(&(rig.now_ms - since_ms)), "{lists}, {}", rig.now_ms - since_ms);
+    }
+}
+
+#[test]
+fn every_host_hears_of_an_entry_that_any_look_finds_below_a_request() {
+    for (above, told) in [(&[CALL, ROOT][..], 1), (&[CALL], 0)] {
+        let mut rig = fleet(above);
+        (rig.hosts[2].steps, rig.hosts[2].entries) = (vec![Step { id: 8, parent: CALL.id, ..ENTRY }], vec![(8, 77)]);
+        suspect(&mut rig, false);
+        rig.run(6_200);
+        assert_eq!(heard(&mut rig, |message| *message == ToHost::CalledFromInside(vec![77])), [told; 4]);
     }
 }
 

@@ -64,7 +64,7 @@ impl Agent {
             }
             callees.placed_before = report.id.sequence + 1;
             for row in Arc::make_mut(report).rows.iter_mut().filter(|row| is_unplaced(row)) {
-                let enters_fleet = known(row).enters_fleet();
+                let enters_fleet = known(row).enters_fleet(self.now.ms);
                 (row.is_entry, row.is_doubtful) = (enters_fleet != Some(false), enters_fleet.is_none());
             }
         }

@@ -18,10 +18,12 @@ const LEAST_WAIT_MS: u64 = 1_000;
 const REVIEW_INTERVAL_MS: u64 = 200;
 
 impl Agent {
-    /// Has a share of the operation's spans looked into, so that the host knows where their parents are.
+    /// Has a share of the operation's spans looked into, so that the host knows where their parents are. The look
+    /// also shows which operations they call, so a new gateway's roots are probed too.
     #[inline]
     pub(in crate::core) fn probe(&mut self, trace: TraceId, head: &SpanHead<'_>, operation: u64) {
-        if self.suspects.operations.begin_probe(operation, self.now.ms) {
+        let operation = if head.parent == 0 { !operation } else { operation };
+        if self.suspects.operations.begin_probe(operation, head.parent != 0, self.now.ms) {
             let suspect = Suspect { is_message: !is_call(head), ..self.new_suspect(trace, head.parent, operation) };
             self.open_suspect(trace, suspect, operation, self.now.ms, None);
         }
@@ -77,7 +79,15 @@ impl Agent {
 
     pub(in crate::core) fn take_ancestry(&mut self, link: usize, message: ToHost) {
         match message {
-            ToHost::Keep(traces) => self.keep_all(link, &traces),
+            ToHost::Keep(traces) => {
+                self.keep_all(link, &traces);
+                self.witness(link, traces);
+            }
+            ToHost::Witness { standing, traces } => {
+                self.note_standing(link, standing);
+                self.witness(link, traces);
+            }
+            ToHost::CalledFromInside(operations) => self.suspects.operations.refute(&operations, self.now.ms),
             ToHost::Look { number, traces } => {
                 let outlines = self.outline(&traces);
                 self.links[link].out.push(ToCoordinator::Ancestry(FromHost::Outlines { look: number, outlines }));
@@ -123,6 +133,7 @@ impl Agent {
             self.suspects.forget_spared(now_ms);
             self.suspects.unsent.clear();
             let longest_ms = if self.is_in_a_hurry { 0 } else { self.real_horizon_ms() / 2 };
+            self.review_witnessed(longest_ms);
             let mut overdue = Vec::new();
             for (&number, open) in &self.suspects.open {
                 let is_in_hand = open

@@ -12,11 +12,13 @@
 //! | has always been inner | The same, and `slow` is *spared* for all but a few. |
 //!
 //! Held triggers are only in memory. After a restart they are [read from the pool again](super::waiting).
+//! If the host is lost, its coordinator fires them. If both are lost, the [other hosts](witness) do.
 
 mod exchange;
 mod operations;
 mod outlines;
 mod triggers;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -80,6 +82,8 @@ pub struct Suspects {
     /// Each with its operation, oldest first.
     spared: VecDeque<(u64, Flagged)>,
     spared_bytes: usize,
+    /// In the order in which they came.
+    witnessed: Vec<witness::List>,
     review_ms: u64,
     pub spared_total: u64,
 }
@@ -91,7 +95,7 @@ impl Suspects {
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
-        (!self.open.is_empty()).then_some(self.review_ms)
+        (!self.open.is_empty() || !self.witnessed.is_empty()).then_some(self.review_ms)
     }
 
     pub fn operation(&self, service: &str, operation: OperationKey) -> Operation {

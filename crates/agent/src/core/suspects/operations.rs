@@ -35,6 +35,7 @@ pub struct Operation {
     outside: u32,
     inner_until_ms: u64,
     inside_until_ms: u64,
+    outside_until_ms: u64,
     probes_open: u32,
     next_probe_ms: u64,
     next_slow_ms: u64,
@@ -59,13 +60,11 @@ impl Operation {
         self.findings >= FEWEST_FOR_AN_ENTRY && now_ms >= self.inside_until_ms
     }
 
-    /// Whether its requests enter the fleet here. `None` if some do, or if nothing is known.
-    pub fn enters_fleet(&self) -> Option<bool> {
-        match self.outside.count_ones() {
-            _ if self.findings == 0 => None,
-            outside if outside == self.findings => Some(true),
-            outside => (outside <= u32::from(self.findings >= FEWEST_FOR_AN_ENTRY)).then_some(false),
-        }
+    /// Whether its requests enter the fleet here. `None` if some lately have, or if nothing is known.
+    pub fn enters_fleet(&self, now_ms: u64) -> Option<bool> {
+        let has_outside = self.outside != 0 || now_ms < self.outside_until_ms;
+        let has_inside = self.outside.count_ones() < self.findings || now_ms < self.inside_until_ms;
+        (has_outside != has_inside).then_some(has_outside)
     }
 
     pub fn awaits_first_finding(&self) -> bool {
@@ -88,15 +87,20 @@ impl Operations {
 
     /// Whether to probe this span of the operation. Each probe must [end](Self::end_probe).
     #[inline]
-    pub fn begin_probe(&mut self, key: u64, now_ms: u64) -> bool {
+    pub fn begin_probe(&mut self, key: u64, has_parent: bool, now_ms: u64) -> bool {
         if self.all.len() >= MOST_OPERATIONS && !self.all.contains_key(&key) && !self.make_room(now_ms) {
             return false;
         }
         let known = self.all.entry(key).or_default();
-        let is_due = now_ms >= known.next_probe_ms || known.findings + known.probes_open < KEPT;
-        // Half of the allowance is kept for the operations' first probes.
-        let burst = if known.findings + known.probes_open == 0 { HOST_BURST } else { HOST_BURST / 2 };
-        if !is_due || self.whole_at_ms > now_ms + burst * HOST_INTERVAL_MS {
+        // The part of the allowance that it may use. The rest is kept for probes that matter more.
+        let burst = match known.findings + known.probes_open {
+            0 => HOST_BURST,
+            so_far if so_far < KEPT || now_ms >= known.next_probe_ms => HOST_BURST / 2,
+            // Dismissals rest on the belief that nothing in the fleet calls it, so that is tested as often as may be.
+            _ if has_parent && known.is_called_from_outside(now_ms) => HOST_BURST / 4,
+            _ => return false,
+        };
+        if self.whole_at_ms > now_ms + burst * HOST_INTERVAL_MS {
             return false;
         }
         self.whole_at_ms = self.whole_at_ms.max(now_ms) + HOST_INTERVAL_MS;
@@ -132,11 +136,17 @@ impl Operations {
         known.findings = KEPT.min(known.findings + 1);
         known.inner = known.inner << 1 | u32::from(position == Position::Inner);
         known.outside = known.outside << 1 | u32::from(position == Position::Outside);
-        if position != Position::Outside {
-            known.inside_until_ms = now_ms + MEMORY_MS;
+        match position {
+            Position::Outside => known.outside_until_ms = now_ms + MEMORY_MS,
+            Position::Called => known.inside_until_ms = now_ms + MEMORY_MS,
+            Position::Inner => [known.inside_until_ms, known.inner_until_ms] = [now_ms + MEMORY_MS; 2],
         }
-        if position == Position::Inner {
-            known.inner_until_ms = now_ms + MEMORY_MS;
+    }
+
+    /// Some host's spans of these operations, as suspects name them, have had a request above them.
+    pub fn refute(&mut self, operations: &[u32], now_ms: u64) {
+        for (_, known) in self.all.iter_mut().filter(|&(&key, _)| operations.contains(&(key as u32))) {
+            known.inside_until_ms = now_ms + MEMORY_MS;
         }
     }
 }

@@ -6,7 +6,7 @@ use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, LOOSE_VISIT};
 use backtrail_model::{Rank, TraceId};
 use backtrail_rules::decides_outcome;
-use backtrail_wire::ancestry::{ANSWERED_MS, Outline, Step, mark, span_key};
+use backtrail_wire::ancestry::{ANSWERED_MS, Outline, SpanKey, Step, mark, span_key};
 use backtrail_wire::fingerprints::Fingerprints;
 
 use super::operations;
@@ -20,17 +20,31 @@ const MOST_EXTENTS: usize = 64;
 /// A finding, an offer and a roll call take no longer.
 const KEPT_MS: u64 = ANSWERED_MS + 2_000;
 
+/// Compares each call with its request, if that is on this host.
+fn compare_calls(steps: &mut [Step]) {
+    steps.sort_unstable_by_key(|step| step.id);
+    for place in 0..steps.len() {
+        let find = |id| steps.binary_search_by_key(&id, |step| step.id).ok().map(|found| steps[found]);
+        if steps[place].is_uncompared_call()
+            && let Some(request) = steps[place].request(steps.len(), find)
+        {
+            steps[place].compare_with(&request);
+        }
+    }
+}
+
 impl Agent {
     pub(super) fn outline(&mut self, traces: &Fingerprints) -> Vec<Outline> {
         let mut outlines = Vec::new();
         for (_, called) in self.pool.sift(&traces.to_vec()) {
             let is_cut = self.pool.evicted.matches(&self.pool.memory, called).next().is_some();
-            let mut outline = Outline { fingerprint: called.0, steps: Vec::new(), is_cut };
+            let mut outline = Outline { fingerprint: called.0, is_cut, ..Outline::default() };
             for (trace, hash) in self.find(called) {
                 let (spans, is_cut) = self.spans_of(trace, hash);
-                outline.steps.extend(spans.iter().map(|(header, span)| self.step(header, span)));
+                outline.steps.extend(spans.iter().map(|(header, span)| self.step(header, span, &mut outline.entries)));
                 outline.is_cut |= is_cut;
             }
+            compare_calls(&mut outline.steps);
             outlines.extend(Some(outline).filter(|it| it.is_cut || !it.steps.is_empty()));
         }
         outlines
@@ -51,11 +65,14 @@ impl Agent {
         (spans, false)
     }
 
-    fn step(&mut self, header: &Header, span: &[u8]) -> Step {
+    fn step(&mut self, header: &Header, span: &[u8], entries: &mut Vec<(SpanKey, u32)>) -> Step {
         let head = SpanHead::scan(span);
         let (kind, is_judged) = (u64::from(head.kind), decides_outcome(header.flags));
         let [id, parent] = [head.id, head.parent].map(|id| span_key(self.settings.key, header.trace, id));
-        let mut step = Step { id, parent, marks: 0 };
+        let clock =
+            |unix_ns: u64| ((unix_ns / 1_000).wrapping_add(span_key(self.settings.key, header.trace, 1)) as u32).max(1);
+        let ended = if kind == KIND_CLIENT { clock(head.end_unix_ns) } else { 0 };
+        let mut step = Step { id, parent, marks: 0, ended };
         // A browser's spans can lie under the request for its page.
         let is_a_devices = || self.sources.get(header.source).is_some_and(|held| held.source.is_a_devices());
         let unawaited =
@@ -72,6 +89,11 @@ impl Agent {
             _ if head.parent == 0 => 0,
             _ => mark::REQUEST | mark::MESSAGE,
         };
+        if step.marks & mark::REQUEST != 0 && head.duration_ns().is_some_and(|ns| ns > 0) {
+            // Node cuts each span's start to a whole millisecond, and dates its end from there.
+            let cut_ns = if head.start_unix_ns.is_multiple_of(1_000_000) { 1_000_000 } else { 0 };
+            step.ended = clock(head.end_unix_ns.saturating_add(cut_ns));
+        }
         step.marks |= match Ending::of(header.flags, span) {
             Ending::Answered if head.duration_ns().is_some_and(|ns| ns > 0) => mark::ANSWERED,
             Ending::Answered => 0,
@@ -82,6 +104,7 @@ impl Agent {
             let operation = operations::key(&names.service, self.settings.key.operation(&names.operation));
             if self.suspects.operations.get(operation).is_called_from_outside(self.now.ms) {
                 step.marks |= mark::CALLED_FROM_OUTSIDE;
+                entries.push((id, operation as u32));
             }
             // A plug-in's entry is probed only once it is above some stock SDK's suspect.
             if header.visit != LOOSE_VISIT {

@@ -2,7 +2,9 @@
 
 use backtrail_model::record::{LOOSE_VISIT, flag};
 use backtrail_model::{OperationKey, Threshold};
-use backtrail_wire::ancestry::{Finding, FromHost, Health, Position, Step, Suspect, ToHost, VERSION, mark, span_key};
+use backtrail_wire::ancestry::{
+    Finding, FromHost, Health, Position, Standing, Step, Suspect, ToHost, VERSION, mark, span_key,
+};
 
 use super::pool_search::request;
 use super::rates::{counted, report_after, report_of};
@@ -237,7 +239,7 @@ fn an_outline_tells_each_requests_outcome_and_whether_its_callers_are_outside() 
             _ => None,
         });
         let [outline] = answers.concat().try_into().unwrap();
-        let [Step { id: own, parent, marks }] = outline.steps.try_into().unwrap();
+        let [Step { id: own, parent, marks, .. }] = outline.steps.try_into().unwrap();
         assert_eq!([own, parent], [2, PARENT].map(|span| span_key(KEY, id(1), span)));
         marks
     };
@@ -286,47 +288,106 @@ fn no_request_waits_for_a_browsers_call() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: its callee's failure is dismissed")]
-fn known_issue_no_request_waits_for_a_call_that_outlasts_it() {
+fn no_request_waits_for_a_call_that_outlasts_it() {
     let mut rig = upgraded(4 << 20);
     let request = record(1, LOOSE_VISIT, EXPORTED, Body::Span(&quote(PARENT, SERVER, 0, &[])));
     let call = record(1, LOOSE_VISIT, flag::AUTOMATIC, Body::Span(&stock_span(CLIENT, PARENT, 2_000, FAILED)));
     rig.export_spans([request, call]);
-    assert_eq!(rig.marks(1), mark::UNAWAITED, "KNOWN ISSUE: its callee's failure is dismissed");
+    assert_eq!(rig.marks(1), mark::UNAWAITED, "its callee's failure is dismissed");
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a gateway that died passes for an outside caller")]
-fn known_issue_an_entry_is_no_longer_only_called_from_outside_once_a_new_gateway_calls_it() {
+fn an_entry_is_no_longer_only_called_from_outside_once_a_new_gateway_calls_it() {
     let mut rig = taught(Position::Outside);
     rig.export_spans(Vec::from_iter((2_000..2_100).map(healthy)));
     rig.wait(5_600);
     rig.find_all(Health::Healthy, Position::Inner);
     rig.export_spans([healthy(1)]);
     let is_trusted = rig.marks(1) & mark::CALLED_FROM_OUTSIDE != 0;
-    assert!(!is_trusted, "KNOWN ISSUE: a gateway that died passes for an outside caller");
+    assert!(!is_trusted, "a gateway that died passes for an outside caller");
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: nobody fires it")]
-fn known_issue_a_held_trigger_outlives_its_host_and_its_coordinator() {
+fn a_held_trigger_outlives_its_host_and_its_coordinator() {
     let (mut rig, owner) = (upgraded(4 << 20), owners(1)[0]);
     rig.export_spans([healthy(1)]);
     rig.receive(owner, ToAgent::Ancestry(ToHost::Keep([KEY.fingerprint(id(1))].into_iter().collect()).into()));
     assert!(rig.is_pinned(1));
     rig.agent.link_down(rig.now, owner);
     rig.wait(10_000);
-    assert!(rig.offers().iter().any(|(_, offer)| offer.trace == id(1)), "KNOWN ISSUE: nobody fires it");
+    assert!(rig.offers().iter().any(|(_, offer)| offer.trace == id(1)), "nobody fires it");
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: they pass for inner calls")]
-fn known_issue_the_fleets_rates_have_the_first_outside_requests_of_an_inner_operation() {
+fn the_fleets_rates_have_the_first_outside_requests_of_an_inner_operation() {
     let report = report_after(taught(Position::Inner), |rig| {
         rig.export_spans(Vec::from_iter((1..=100).map(healthy)));
         assert!(!rig.find_all(Health::Unproven, Position::Outside).is_empty());
     });
     let [requests, entries] = counted(&report).map(|(requests, _)| requests);
     assert_eq!(requests, 100);
-    assert_eq!(entries, 100, "KNOWN ISSUE: they pass for inner calls");
+    assert_eq!(entries, 100, "they pass for inner calls");
+}
+
+#[test]
+fn a_witness_fires_only_for_a_list_that_nobody_has_settled_or_renewed() {
+    let list = |run, oldest, traces: &[u64]| {
+        let traces = traces.iter().map(|&trace| KEY.fingerprint(id(trace))).collect();
+        ToAgent::Ancestry(ToHost::Witness { standing: Standing { run, oldest, newest: 1 }, traces }.into())
+    };
+    // After the loss of link 0, this link is told so.
+    for (link, next, fired) in
+        [(1, list(9, 1, &[2]), 1), (1, list(9, 2, &[1]), 0), (0, list(5, 2, &[]), 0), (0, list(6, 2, &[]), 1)]
+    {
+        let mut rig = upgraded(4 << 20);
+        rig.receive(0, list(5, 1, &[1]));
+        rig.export_spans([healthy(1)]);
+        rig.wait(3_000);
+        assert!(!rig.is_pinned(1));
+        rig.agent.link_down(rig.now, 0);
+        rig.wait(500);
+        rig.agent.link_up(rig.now, 0);
+        rig.receive(link, next.clone());
+        rig.wait(2_500);
+        assert_eq!(rig.counts(Class::Error).fired, fired, "{next:?}");
+    }
+}
+
+#[test]
+fn a_gateways_roots_are_probed_and_what_they_call_is_no_longer_only_called_from_outside() {
+    let mut rig = taught(Position::Outside);
+    rig.export_spans([exported(2, SERVER, 0, 40, &[])]);
+    assert!(matches!(rig.suspects()[..], [(_, Suspect { parent: 0, trigger: None, .. })]));
+    rig.export_spans([healthy(1)]);
+    let operations = Vec::from_iter(rig.suspects().iter().map(|(_, suspect)| suspect.operation));
+    assert_ne!(rig.marks(1) & mark::CALLED_FROM_OUTSIDE, 0);
+    rig.receive(1, ToAgent::Ancestry(ToHost::CalledFromInside(operations).into()));
+    assert_eq!(rig.marks(1) & mark::CALLED_FROM_OUTSIDE, 0);
+}
+
+/// Only a probe of trace 1,999 could find the gateway above it.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: no probe meets the gateway")]
+fn known_issue_a_busy_entry_notices_one_call_from_a_gateway_that_is_not_new() {
+    let mut rig = taught(Position::Outside);
+    rig.export_spans(Vec::from_iter((1_100..2_000).map(healthy)));
+    let is_probed = rig.suspects().iter().any(|(_, it)| it.fingerprint == KEY.fingerprint(id(1_999)).0);
+    let is_trusted = rig.marks(1_999) & mark::CALLED_FROM_OUTSIDE != 0;
+    assert!(is_probed || !is_trusted, "KNOWN ISSUE: no probe meets the gateway");
+}
+
+/// Only trace 100 comes from outside.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: it passes for an inner call")]
+fn known_issue_the_fleets_rates_have_an_outside_request_that_no_probe_meets() {
+    let report = report_after(taught(Position::Inner), |rig| {
+        rig.export_spans(Vec::from_iter((1..=100).map(healthy)));
+        for (link, Suspect { number, fingerprint, .. }) in rig.suspects() {
+            let is_outside = fingerprint == KEY.fingerprint(id(100)).0;
+            let position = Some(if is_outside { Position::Outside } else { Position::Inner });
+            let findings = ToHost::Findings(vec![Finding { number, health: Health::Unproven, position }]);
+            rig.receive(link, ToAgent::Ancestry(findings.into()));
+        }
+    });
+    assert_ne!(counted(&report)[1].0, 0, "KNOWN ISSUE: it passes for an inner call");
 }

@@ -33,6 +33,7 @@ pub struct Host {
     pub kept_stays: Vec<backtrail_wire::stays::KeptStay>,
     /// Its outline of the trace, and what it has been told of suspects.
     pub steps: Vec<Step>,
+    pub entries: Vec<(u64, u32)>,
     pub ancestry: Vec<ToHost>,
     pub is_paused: bool,
     pub heard_of: Vec<u64>,
@@ -216,7 +217,12 @@ impl Rig {
                 host.ancestry.push(*message.clone());
                 if let ToHost::Look { number, .. } = *message {
                     let fingerprint = ClusterKey::default().fingerprint(self.trace).0;
-                    let outlines = vec![Outline { fingerprint, steps: host.steps.clone(), is_cut: false }];
+                    let outlines = vec![Outline {
+                        fingerprint,
+                        steps: host.steps.clone(),
+                        entries: host.entries.clone(),
+                        is_cut: false,
+                    }];
                     self.send(index, ToCoordinator::Ancestry(FromHost::Outlines { look: number, outlines }));
                 }
             }
