@@ -19,7 +19,17 @@ Two lists of `allow_names` have no intersection that is a list of patterns. Keep
 
 **Beside 0.7.0.** The log's new entry needs cluster version 12, so the command is refused until the raise. A coordinator sends rules only on a link whose `Hello` has a serial.
 
-**What is open.** A host that has never had the rules does not wait for them. Waiting would stop a new host's collection whenever the store is away, also in fleets that set no rules.
+**A host that has never had the rules.** At first it did not wait for them, so its first triggers' labels and spans could leave without the fleet's redaction.
+
+| Option | Why not |
+| --- | --- |
+| Read no ring until the rules come | A ring overflows while no coordinator can be reached. |
+| Hide everything until they come | Every fleet's new hosts would store empty spans, though most fleets set no rules. |
+| Say no `Hello` until they come | If the host then dies while the store is away, nobody has heard of it, and traces are `complete` without it. |
+| Join, pin and answer, but keep offers and records | Chosen. The causes that wait are redacted again from their spans. |
+
+Any coordinator that has synced once ends the wait, and the host keeps that on disk even if the fleet has no rules. So collection stops only on a new host, while the store is away and every coordinator has restarted since.
+Its traces are then not pinned on other hosts either. Its `Hello` still names its services, which is a known issue.
 
 **Environments.** Mixing the environment into the operation's key would lose the names that stored traces give, and the pool of a service's other operations would still be shared. So the environment goes into the service's name, for thresholds alone.
 Production keeps the plain name, and with it the thresholds from before the upgrade. The rates still add all environments together.

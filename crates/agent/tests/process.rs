@@ -355,7 +355,11 @@ fn a_busy_agent_does_not_rest_between_the_steps_of_a_relayed_dial() {
     support::greet(&mut link, &mut codec).unwrap();
     link.set_nodelay(true).unwrap();
     let peer = Identity { name: "peer".into(), address: hung.local_addr().unwrap().to_string().into() };
-    let mut messages = vec![ToAgent::Welcome, ToAgent::Tier(Tier { version: 1, members: vec![(peer, 100)] }.into())];
+    let mut messages = vec![
+        ToAgent::Welcome,
+        ToAgent::Rules(Default::default()),
+        ToAgent::Tier(Tier { version: 1, members: vec![(peer, 100)] }.into()),
+    ];
     // So many frames make the agent rest for 50 ms after each turn.
     std::thread::spawn(move || {
         let mut frame = Vec::new();

@@ -52,6 +52,17 @@ fn percent(rest: &[u8]) -> Option<(Unit, usize)> {
     Some((Unit::Byte(number(rest, 2, 16)? as u8), 2))
 }
 
+/// The bytes of `text` with one layer of percent escapes undone, each with where it was.
+pub fn percent_decoded(text: &[u8]) -> impl Iterator<Item = (usize, u8)> {
+    let mut next = 0;
+    std::iter::from_fn(move || {
+        let (place, &first) = (next, text.get(next)?);
+        let escaped = (first == b'%').then(|| number(&text[place + 1..], 2, 16)).flatten();
+        next += if escaped.is_some() { 3 } else { 1 };
+        Some((place, escaped.map_or(first, |byte| byte as u8)))
+    })
+}
+
 fn latin_1(rest: &[u8]) -> Option<(Unit, usize)> {
     let code = number(rest.strip_prefix(b"x")?, 2, 16)?;
     Some((Unit::Char(char::from(code as u8)), 3))

@@ -18,9 +18,10 @@ use crate::attribute::{self, field};
 use crate::callee::{HOST_KEYS, PORT_KEYS, SERVICE_KEYS, URL_KEYS};
 use crate::credentials;
 use crate::escapes::SYNTAXES;
-use crate::failure::{failure_label, is_protocol_status, shortened};
+use crate::failure::{failure, failure_label, is_protocol_status, shortened};
 use crate::hidden_values::HiddenValues;
 use crate::names::{self, Secrets};
+use crate::operations;
 use crate::outcome::{STATUS_ERROR, STATUS_OK, has_failed};
 use crate::pattern::{Pattern, ending_bit};
 use crate::routine::KIND_INTERNAL;
@@ -170,7 +171,7 @@ impl Redactor {
 
     /// The secrets of a URL in a name.
     fn secrets_in_name<'a>(&self, name: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
-        let has_url = memchr::memchr3(b'?', b';', b'@', name).is_some() && name.contains(&b'/');
+        let has_url = memchr::memchr3(b'?', b';', b'@', name).is_some() && name.contains(&b'/') || name.contains(&b'%');
         self.secrets_in(if has_url { name } else { &[] }).into_iter().map(|secret| &name[secret])
     }
 
@@ -267,6 +268,22 @@ impl Redactor {
         if !is_protocol_status(&cause.error) && (repeats(cause.error.as_bytes()) || is_from_message && may_repeat) {
             cause.error = Text::default();
         }
+    }
+
+    /// Redacts a cause that was made under the `former` rules, which hid less. The redactor has learnt the trace's `spans`. A name
+    /// and a label stay only if the spans of that name show them to be plain.
+    pub fn conceal_again<'a>(&self, cause: &mut Cause, former: &Self, spans: impl Iterator<Item = &'a [u8]>) {
+        if (former.hides_service, former.hides_namespace) != (self.hides_service, self.hides_namespace) {
+            cause.service = self.service(&cause.service).into_owned();
+        }
+        let shown = |redactor: &Self, span| operations::name(&redactor.name(SpanHead::scan(span).name, span));
+        let own = Vec::from_iter(spans.filter(|span| shown(former, span) == cause.operation));
+        let changed = own.iter().map(|span| shown(self, span)).find(|name| *name != cause.operation);
+        let bare = || operations::name(&self.bare_name(cause.operation.as_bytes(), !own.is_empty()));
+        cause.operation = changed.unwrap_or_else(bare);
+        let labelled = own.iter().find(|span| failure(span, former).as_ref() == Some(&cause.error));
+        cause.error = labelled.and_then(|span| failure(span, self)).unwrap_or_default();
+        self.conceal_cause(cause, &labelled.map_or_else(Vec::new, |span| self.message_for_label(span)));
     }
 
     /// The values from [`Redactor::learn`] that the text repeats.

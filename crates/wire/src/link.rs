@@ -170,6 +170,9 @@ pub struct Hello {
     /// know [`ToAgent::ClearService`].
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub unfit: Option<Vec<(Text, Text)>>,
+    /// It has never had [`ToAgent::Rules`], and sends no offer and no record until it does, even if those are empty.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub awaits_rules: bool,
 }
 
 /// What a host knows of its pools before the present one, which no coordinator need have heard of.
@@ -511,7 +514,7 @@ pub enum ToAgent {
     /// What the coordinator knows of the store, signed. The agent keeps it unread, for coordinators that start later.
     #[serde(serialize_with = "backtrail_model::version::Since::<11>::variant")]
     Memo(Bytes),
-    /// Follows the `Welcome` if the host has earlier ones, and is sent again when they change.
+    /// Follows the `Welcome` if the host has earlier ones or [awaits them](Hello::awaits_rules), and is sent again when they change.
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     Rules(Arc<backtrail_model::fleet_rules::FleetRules>),
     /// The agent keeps it on disk, and tells every other link of it.

@@ -141,6 +141,8 @@ pub struct Links {
     tier: Arc<Tier>,
     pub started_ms: u64,
     unread_for_ms: u64,
+    /// As in [`super::first_rules`].
+    pub awaits_rules: bool,
 }
 
 impl Deref for Links {
@@ -160,7 +162,7 @@ impl DerefMut for Links {
 impl Links {
     pub fn new(coordinators: &[HostId], now_ms: u64) -> Self {
         let links = coordinators.iter().map(|&id| Link { id, ..Link::default() }).collect();
-        Self { links, tier: Arc::default(), started_ms: now_ms, unread_for_ms: 0 }
+        Self { links, tier: Arc::default(), started_ms: now_ms, unread_for_ms: 0, awaits_rules: false }
     }
 
     pub fn starting_until_ms(&self, now_ms: u64) -> Option<u64> {
@@ -246,10 +248,11 @@ impl Links {
 
     /// Queues each subscription that has records to send, or news that must not wait for its turn.
     pub fn schedule(&mut self, hash: u64, pin: &mut Pin) {
+        let may_send = !self.awaits_rules;
         for subscription in pin.subscriptions.iter_mut().filter(|it| it.ticket != Subscription::QUEUED) {
             let link = &mut self[usize::from(subscription.link)];
             let has_more = subscription.caught_up != pin.records.version;
-            if has_more && subscription.enqueue() {
+            if has_more && may_send && subscription.enqueue() {
                 link.turns[pin.rank as usize].push_back(hash);
             }
             let has_crumbs = usize::from(subscription.crumbs_sent) < pin.learnt.crumbs.len();

@@ -10,6 +10,7 @@ mod checkpoints;
 mod clock;
 mod earlier_copies;
 mod fetching;
+mod first_rules;
 mod former_statuses;
 mod handover;
 mod ingest;

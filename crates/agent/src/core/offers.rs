@@ -137,7 +137,7 @@ impl Agent {
 
     /// Makes an offer, unless one stands that has all of the pin's triggers.
     fn keep_on_offer(&mut self, hash: u64) -> Option<u64> {
-        let (pin, now_ms) = (self.pins.get(hash)?, self.now.ms);
+        let (pin, now_ms) = (self.pins.get(hash).filter(|_| !self.links.awaits_rules)?, self.now.ms);
         let (trace, is_late_work) = (pin.trace, pin.is_late_work());
         let standing = self.links.standing(pin, now_ms);
         let second_ms = pin.due_ms(Timer::SecondOffer).filter(|&due_ms| now_ms < due_ms);

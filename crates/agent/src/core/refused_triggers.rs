@@ -31,6 +31,10 @@ struct Kept {
 pub struct RefusedTriggers(BTreeMap<(TraceId, u64), Kept>);
 
 impl RefusedTriggers {
+    pub fn causes(&mut self) -> impl Iterator<Item = (TraceId, &mut Cause)> {
+        self.0.iter_mut().filter_map(|(&(trace, _), kept)| Some((trace, &mut kept.trigger.as_mut()?.cause)))
+    }
+
     pub fn has(&self, trace: TraceId) -> bool {
         self.0.range((trace, 0)..=(trace, u64::MAX)).next().is_some()
     }

@@ -225,6 +225,7 @@ impl Agent {
             lineage: self.reports.hello.lineage,
             keeps_stays: true,
             rules_serial: self.reports.rules.map(|rules| rules.fleet_serial),
+            awaits_rules: self.links.awaits_rules,
         };
         if hello != self.reports.hello {
             self.reports.hello = hello;

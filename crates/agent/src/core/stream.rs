@@ -128,6 +128,7 @@ impl Agent {
     /// empty unless all of it is small and the link has room. Returns its work.
     fn send_piece(&mut self, link: usize, hash: u64, is_turn: bool) -> usize {
         let (is_stored, backlog_ms) = (self.ending(hash).is_some_and(Ending::is_stored), self.steady_backlog_ms());
+        let awaits_rules = self.links.awaits_rules;
         let Some(pin) = self.pins.get_mut(hash) else { return 0 };
         let Some(place) = pin.subscription(link) else { return 0 };
         let (subscription, link) = (&mut pin.subscriptions[place], &mut self.links[link]);
@@ -228,7 +229,7 @@ impl Agent {
             subscription.note_piece_end();
         }
         let more = subscription.caught_up != pin.records.version;
-        if more && subscription.enqueue() {
+        if more && !awaits_rules && subscription.enqueue() {
             link.turns[pin.rank as usize].push_back(hash);
         }
         if more && has_records && (left > LARGE_PIECE_BYTES || subscription.sent >= subscription.allowed) {

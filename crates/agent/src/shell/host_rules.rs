@@ -1,13 +1,14 @@
 //! The rules in force: the host's own file, and the fleet's rules on top of it.
 //!
 //! The fleet's rules are kept beside the pool and where they outlast a reboot, so they apply before any coordinator answers.
+//! A fleet that has set none counts as having empty ones, with the serial 0.
 
 use std::path::PathBuf;
 
 use backtrail_model::fleet_rules::{FleetRules, HeldRules};
 use backtrail_node::certificates::write_private;
 use backtrail_node::throttled;
-use backtrail_rules::Rules;
+use backtrail_rules::{Rules, RulesError};
 
 use super::lineage_file::lasting_path;
 use super::rules_file::RulesFile;
@@ -23,10 +24,14 @@ pub struct HostRules {
     copies: [PathBuf; 2],
 }
 
+fn parse(serial: u64, text: &str) -> Result<(u64, Rules), RulesError> {
+    Ok((serial, if serial == 0 { Rules::default() } else { Rules::parse_fleets(text)? }))
+}
+
 fn read_copy(path: &PathBuf) -> Option<(u64, Rules)> {
     let copy = std::fs::read_to_string(path).ok()?;
     let (serial, text) = copy.strip_prefix("# ")?.split_once('\n')?;
-    Some((serial.parse().ok()?, Rules::parse_fleets(text).ok()?))
+    parse(serial.parse().ok()?, text).ok()
 }
 
 impl HostRules {
@@ -48,9 +53,12 @@ impl HostRules {
 
     pub fn apply(&self, agent: &mut Agent) {
         match &self.fleets {
-            Some((_, fleets)) => agent.set_rules(self.own.with_fleets(fleets)),
-            None if self.file.is_some() => agent.set_rules(self.own.clone()),
-            None => {}
+            Some((0, _)) => agent.take_fleets_rules(self.own.clone()),
+            Some((_, fleets)) => agent.take_fleets_rules(self.own.with_fleets(fleets)),
+            None => {
+                agent.set_rules(self.own.clone());
+                agent.await_fleets_rules();
+            }
         }
         agent.report_rules(self.held());
     }
@@ -72,17 +80,19 @@ impl HostRules {
     }
 
     pub fn take_fleets(&mut self, &FleetRules { serial, ref text }: &FleetRules, agent: &mut Agent) {
-        if serial <= self.held().fleet_serial {
+        if self.fleets.as_ref().is_some_and(|(held, _)| serial <= *held) {
             return;
         }
-        match Rules::parse_fleets(text) {
-            Ok(rules) => self.fleets = Some((serial, rules)),
+        match parse(serial, text) {
+            Ok(fleets) => self.fleets = Some(fleets),
             Err(error) => {
                 return throttled!(error, serial, %error, "cannot read the fleet's rules, so the old ones stay");
             }
         }
         self.apply(agent);
-        tracing::info!(target: "backtrail::audit", serial, "the fleet's rules have changed");
+        if serial > 0 {
+            tracing::info!(target: "backtrail::audit", serial, "the fleet's rules have changed");
+        }
         for copy in &self.copies {
             if let Err(error) = write_private(copy, &format!("# {serial}\n{text}")) {
                 tracing::warn!(error = format!("{error:#}"), "cannot keep a copy of the fleet's rules");

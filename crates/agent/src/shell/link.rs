@@ -44,7 +44,7 @@ pub struct Link {
     /// The transaction to tell of in the next frame.
     pub progress: Option<u64>,
     stream: Stream,
-    version: Version,
+    pub version: Version,
     shared: Shared,
     received: Vec<u8>,
     unsent: Vec<u8>,

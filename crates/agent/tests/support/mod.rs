@@ -279,6 +279,7 @@ fn serve(
                 replies.extend(transaction.map(|transaction| ToAgent::HeardOf { transaction }));
                 replies.extend(store.lock().unwrap().get(&epoch).map(|&sequence| ToAgent::Reported { sequence }));
                 replies.push(ToAgent::Welcome);
+                replies.extend(hello.awaits_rules.then(|| ToAgent::Rules(Arc::default())));
                 let wanted = Wanted { slots: backtrail_model::Slot::all().collect(), since_ms: u64::MAX };
                 replies.extend(notes.then(|| ToAgent::Follow(Box::new(wanted))));
             }

@@ -125,3 +125,36 @@ fn the_rust_sdks_own_trigger_is_ignored_by_its_requests_attributes() {
     let ledger: Value = up.ledger_when(|ledger| ledger["error"]["stored"] != 0 && ledger["error"]["fired"] != 0);
     assert_eq!(ledger["error"]["fired"], 1);
 }
+
+#[test]
+fn a_new_host_keeps_its_spans_and_labels_until_a_coordinator_has_read_the_fleets_rules() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = start(dir.path(), "1");
+    set(&up, "redact = ['till']", &[]).unwrap();
+    await_status(&up, "are on 1 of 1 host");
+    ["store-0", "coordinator-0", "host-0"].into_iter().for_each(|name| end(up.named(name), Signal::KILL));
+    for folder in [&up.dir, std::path::Path::new(text(&up.named("host-0")["data_dir"]))] {
+        remove_copies_of_rules(folder);
+    }
+    let run = |name| {
+        let words = Vec::from_iter(up.named(name)["command"].as_array().unwrap().iter().map(text));
+        Process::start(std::process::Command::new(words[0]).args(&words[1..]).env("BACKTRAIL_LOG", "error"))
+    };
+    let _nodes = ["coordinator-0", "host-0"].map(run);
+    eventually(|| get(&format!("{}/ready", text(&up.named("host-0")["http"])), 200));
+    fail(&up, "host-0", 1, "ada@example.com");
+    // The coordinator would have pulled the span by then.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let _store = Process::restart(up.named("store-0"));
+    assert_eq!(shown(&up, 1), [true, false, false]);
+}
+
+fn remove_copies_of_rules(folder: &std::path::Path) {
+    for path in std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            remove_copies_of_rules(&path);
+        } else if path.to_string_lossy().contains("fleet-rules") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+}

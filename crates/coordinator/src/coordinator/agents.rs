@@ -63,9 +63,9 @@ impl Coordinator {
             match (message, read.link, host) {
                 (ToCoordinator::Hello(hello), Some(link), _) => {
                     let Common { settings, fleet, rounds, now, .. } = &mut self.common;
-                    let rules_serial = hello.rules_serial;
+                    let rules = (hello.rules_serial, hello.awaits_rules);
                     let new = self.links.hello(link, *hello, settings.cluster_key, (fleet, rounds), *now);
-                    new.into_iter().for_each(|new| self.rules.greet(new, rules_serial, fleet));
+                    new.into_iter().for_each(|new| self.rules.greet(new, rules, fleet));
                     new.into_iter().for_each(|new| self.greet(new));
                     host = self.links.host(link);
                 }

@@ -14,6 +14,10 @@ pub(super) struct Rules {
     present: Arc<FleetRules>,
     /// The hosts whose last link knew [`ToAgent::Rules`].
     takers: BTreeSet<HostIndex>,
+    /// The store has said what the rules are.
+    is_known: bool,
+    /// Until then, the hosts that await them.
+    waiting: BTreeSet<HostIndex>,
 }
 
 impl Rules {
@@ -21,23 +25,29 @@ impl Rules {
         self.present.serial
     }
 
-    /// Call it for each new link, with the serial that its `Hello` gives.
-    pub(super) fn greet(&mut self, host: HostIndex, serial: Option<u64>, fleet: &mut Fleet) {
+    /// Call it for each new link, with what its `Hello` says.
+    pub(super) fn greet(&mut self, host: HostIndex, (serial, awaits): (Option<u64>, bool), fleet: &mut Fleet) {
         let Some(serial) = serial else {
             self.takers.remove(&host);
             return;
         };
         self.takers.insert(host);
-        if serial < self.serial() {
+        if awaits && !self.is_known {
+            self.waiting.insert(host);
+        } else if awaits || serial < self.serial() {
             fleet.send(host, ToAgent::Rules(self.present.clone()));
         }
     }
 
+    /// Call it for each sync, which has the rules only if they are later than these.
     pub(super) fn take(&mut self, rules: Option<Arc<FleetRules>>, fleet: &mut Fleet) {
-        let Some(rules) = rules.filter(|rules| rules.serial > self.serial()) else { return };
-        for &host in &self.takers {
-            fleet.send(host, ToAgent::Rules(rules.clone()));
+        let mut hosts = std::mem::take(&mut self.waiting);
+        hosts.retain(|host| self.takers.contains(host));
+        if let Some(rules) = rules.filter(|rules| rules.serial > self.serial()) {
+            self.present = rules;
+            hosts.clone_from(&self.takers);
         }
-        self.present = rules;
+        self.is_known = true;
+        hosts.into_iter().for_each(|host| fleet.send(host, ToAgent::Rules(self.present.clone())));
     }
 }

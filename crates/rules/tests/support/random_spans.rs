@@ -18,7 +18,7 @@ const KEYS: &str = "url.full url.query URL.Query http.target http.route url.path
     server.port http.response.status_code error size zone user user.email email api_key STRASSE x";
 const PARTS: &str = r#"/v1/quotes /users/ada https://rates.internal ada:hunter2 @ :// : ? & ; # = ?zone= &page= ?token= &sig=
     ;PWD= ?tok en= user[password]= user%5Bpassword%5D= \u0026jwt= {token} " 500 true 0123456789abcdef0123
-    123e4567-e89b-12d3-a456-426614174000"#;
+    %3F %3D %253D %40 %74oken 123e4567-e89b-12d3-a456-426614174000"#;
 
 /// Spans of one layout, whose texts begin alike. They therefore share templates.
 pub struct Spans {

@@ -102,6 +102,16 @@ impl Suspects {
         self.operations.get(operations::key(service, operation))
     }
 
+    /// Of the held and the spared triggers.
+    pub fn edit_causes(&mut self, mut edit: impl FnMut(TraceId, &mut Cause)) {
+        let mut edited = |flagged: &mut Flagged| {
+            edit(flagged.trace, &mut flagged.cause);
+            flagged.charge()
+        };
+        self.bytes = self.open.values_mut().filter_map(|open| open.held.as_deref_mut()).map(&mut edited).sum();
+        self.spared_bytes = self.spared.iter_mut().map(|(_, spared)| edited(spared)).sum();
+    }
+
     fn remove(&mut self, number: u64) -> Option<Open> {
         let open = self.open.remove(&number)?;
         match &open.held {

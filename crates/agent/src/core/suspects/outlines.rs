@@ -51,7 +51,7 @@ impl Agent {
     }
 
     /// The trace's spans on this host, newest first, and whether any are left out. A parent ends after its children.
-    pub(super) fn spans_of(&mut self, trace: TraceId, hash: u64) -> (Vec<(Header, Vec<u8>)>, bool) {
+    pub(in crate::core) fn spans_of(&mut self, trace: TraceId, hash: u64) -> (Vec<(Header, Vec<u8>)>, bool) {
         let (pool, mut spans) = (&mut self.pool, Vec::new());
         for (place, extent) in Vec::from_iter(pool.log.extents(hash).take(MOST_EXTENTS + 1)).into_iter().enumerate() {
             if place == MOST_EXTENTS || spans.len() >= MOST_STEPS {

@@ -1,5 +1,7 @@
 //! What a link carries where rules redact.
 
+use std::collections::BTreeMap;
+
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::flag;
 use backtrail_wire::frame::Codec;
@@ -576,9 +578,65 @@ fn credentials_stay_on_the_host_unless_the_rules_let_them_go() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: the token has left the host")]
-fn known_issue_a_secret_parameter_is_hidden_though_its_url_is_percent_encoded() {
-    let urls = ["https://shop/login?next=%2Fquote%3Ftoken%3Dxqzmarker", "https://shop/quote?%74oken=xqzmarker"];
-    let leaked = urls.map(|url| sent_under(None, "url.full", url).contains("xqzmarker"));
-    assert_eq!(leaked, [false; 2], "KNOWN ISSUE: the token has left the host");
+fn a_secret_parameter_is_hidden_though_its_url_is_percent_encoded() {
+    for (value, kept) in [
+        ("https://shop/login?next=%2Fquote%3Ftoken%3Dxqzmarker", "?next=%2Fquote%3Ftoken%3D[redacted]"),
+        ("https://shop/quote?%74oken=xqzmarker", "?%74oken=[redacted]"),
+        ("/quote?toke%6e=a%26xqzmarker%20xqzmarker&to=oslo", "?toke%6e=[redacted]&to=oslo"),
+        ("/login?next=%2F%3fsig%3dxqzmarker%26to%3Doslo&a=b", "sig%3d[redacted]%26to%3Doslo&a=b"),
+        ("/a?b=%2Fc%3Fd%3D%252Fe%253Fjwt%253Dxqzmarker%26f%3Dg", "jwt%253D[redacted]%26f%3Dg"),
+        ("/a?b=%2F%3Fuser%255Bpwd%255D%3Dxqzmarker%26jwt%3Dxqzmarker", "%3D[redacted]%26jwt%3D[redacted]"),
+        ("/to/https%3A%2F%2Fada%3Axqzmarker%40db%2Fparcels", "ada%3A[redacted]%40db%2Fparcels"),
+        ("/a?b=c&d=token%25252525253Dxqzmarker", "/a?b=c&d=token[redacted]"),
+    ] {
+        assert!(sent_under(None, "url.full", value).contains(kept), "{value}");
+        for key in ["url.full", "name", "message", "event", "exception.message"] {
+            assert!(!sent_under(None, key, value).contains("xqzmarker"), "{key} = {value}");
+        }
+    }
+    for plain in ["/find?q=a%3Dxqzmarker%20100%25", "/users/xqzmarker%40shop?next=%2F%3Fa%3Db", "/xqzmarker%3"] {
+        assert!(sent_under(None, "url.full", plain).contains(plain), "{plain}");
+    }
+}
+
+/// A new host, on which a request has failed whose name and message repeat its `card`.
+fn new_host_with_a_failure() -> Rig {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.agent.await_fleets_rules();
+    let (card, name) = (pair(&[9], "card", &wrap(&[1], MARKER)), wrap(&[5], b"charge xqzmarker"));
+    let spans = [failed_span(&[name, card].concat(), MARKER), failed_span(&wrap(&[5], b"quote"), b"NoRate")];
+    rig.record(&[record(1, 1, REQUEST, Body::Span(&spans[0])), record(2, 1, REQUEST, Body::Span(&spans[1]))]);
+    rig.ask(0, 1, Class::Error);
+    rig.wait(3_000);
+    rig
+}
+
+#[test]
+fn a_new_host_sends_no_label_and_no_span_until_it_has_the_fleets_rules() {
+    for (rules, is_shown) in [("redact = ['card']", false), ("# None", true)] {
+        let mut rig = new_host_with_a_failure();
+        assert!(rig.agent.is_pinned(id(1)) && rig.uncovered.is_empty());
+        assert!(!String::from_utf8_lossy(&traffic(&mut rig)).contains("xqzmarker"));
+        rig.agent.take_fleets_rules(Rules::parse(rules).unwrap());
+        rig.advance();
+        let causes = BTreeMap::from_iter(rig.sent.iter().filter_map(|(_, message)| match message {
+            ToCoordinator::Offer(offer) if let OfferReason::Fired { cause, .. } = &offer.reason => {
+                Some((offer.trace, cause.clone()))
+            }
+            _ => None,
+        }));
+        assert!(causes[&id(1)].operation.starts_with("charge "));
+        assert_eq!((&*causes[&id(2)].operation, &*causes[&id(2)].error), ("quote", "NoRate"));
+        let sent = String::from_utf8_lossy(&traffic(&mut rig)).into_owned();
+        assert!(sent.contains("card") && sent.contains("xqzmarker") == is_shown, "{rules}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the service's name has left the host")]
+fn known_issue_a_new_host_names_no_service_until_it_has_the_fleets_rules() {
+    let mut rig = new_host_with_a_failure();
+    let names_one =
+        |(_, it): (_, ToCoordinator)| matches!(it, ToCoordinator::Hello(it) if !it.info.services.is_empty());
+    assert!(!rig.sent.drain(..).any(names_one), "KNOWN ISSUE: the service's name has left the host");
 }

@@ -78,6 +78,7 @@ pub struct Host {
     pub is_rejected: bool,
     /// `None` for an agent of 0.7.0.
     pub rules_serial: Option<u64>,
+    pub awaits_rules: bool,
     pub rules_heard: Vec<u64>,
     pub has_evicted: bool,
     /// It was told that a revision has all its records.

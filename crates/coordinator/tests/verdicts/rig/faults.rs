@@ -32,6 +32,7 @@ impl Rig {
             copy_ends_at_ms,
             lineage,
             keeps_stays: true,
+            awaits_rules: self.hosts[host].awaits_rules,
             rules_serial: self.hosts[host].rules_serial,
         };
         self.send(host, ToCoordinator::Hello(Box::new(hello)));

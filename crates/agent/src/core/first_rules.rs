@@ -1,0 +1,73 @@
+//! A host that has never heard the fleet's rules does not know what it may send.
+//!
+//! It joins the fleet, pins and answers, but its triggers and records wait until a coordinator that has reached the store gives it
+//! those rules, or says that there are none. The causes of the waiting triggers are then redacted again.
+
+use backtrail_model::{Cause, TraceId};
+use backtrail_rules::{Redactor, Rules};
+
+use super::Agent;
+use super::pin::Pin;
+
+impl Agent {
+    /// Call it before any link is up.
+    pub fn await_fleets_rules(&mut self) {
+        (self.links.awaits_rules, self.reports.info_stale) = (true, true);
+    }
+
+    pub fn awaits_fleets_rules(&self) -> bool {
+        self.links.awaits_rules
+    }
+
+    /// `rules` are the host's own together with the fleet's. It commits.
+    pub fn take_fleets_rules(&mut self, rules: Rules) {
+        let former = self.judge.redactor().clone();
+        self.set_rules(rules);
+        if std::mem::take(&mut self.links.awaits_rules) {
+            if former != *self.judge.redactor() {
+                self.redact_causes_again(&former);
+            }
+            self.pins.touch_all();
+            self.commit();
+        }
+    }
+
+    fn redact_causes_again(&mut self, former: &Redactor) {
+        let mut pinned = Vec::from_iter(self.pins.all.values().map(|pin| pin.trace));
+        pinned.sort_unstable();
+        for trace in pinned {
+            let hash = self.settings.key.hash(trace);
+            let Some((rank, mut pending)) = self.pins.get(hash).map(|pin| (pin.rank, pin.pending.clone())) else {
+                continue;
+            };
+            let mut growth = 0;
+            for cause in pending.iter_mut().map(|it| &mut it.cause) {
+                let charge = Pin::trigger_charge(cause);
+                self.redact_again(trace, cause, former);
+                // An alias can be longer than the value that it hides. No trigger is refused for that.
+                if !self.pin(trace, hash, rank, growth + Pin::trigger_charge(cause).saturating_sub(charge)) {
+                    (cause.service, cause.operation, cause.error) = Default::default();
+                }
+                growth += Pin::trigger_charge(cause).saturating_sub(charge);
+            }
+            self.pins.get_mut(hash).expect("making room spares it").pending = pending;
+            self.pins.changed(hash);
+        }
+        let mut refused = std::mem::take(&mut self.refused_triggers);
+        refused.causes().for_each(|(trace, cause)| self.redact_again(trace, cause, former));
+        self.refused_triggers = refused;
+        let mut suspects = std::mem::take(&mut self.suspects);
+        suspects.edit_causes(|trace, cause| self.redact_again(trace, cause, former));
+        self.suspects = suspects;
+    }
+
+    fn redact_again(&mut self, trace: TraceId, cause: &mut Cause, former: &Redactor) {
+        let (spans, _) = self.spans_of(trace, self.settings.key.hash(trace));
+        let mut redactor = self.judge.redactor().clone();
+        for (header, span) in &spans {
+            self.sources.get(header.source).into_iter().for_each(|held| redactor.learn_source(&held.source));
+            redactor.learn(span);
+        }
+        redactor.conceal_again(cause, former, spans.iter().map(|(_, span)| &span[..]));
+    }
+}
