@@ -33,7 +33,7 @@ import (
 type fakeAgent struct {
 	t        *testing.T
 	folder   string
-	provider *sdktrace.TracerProvider
+	provider *Provider
 	tracer   trace.Tracer
 	refuses  atomic.Bool
 	mu       sync.Mutex
@@ -68,6 +68,8 @@ func listen(t *testing.T, handler http.Handler) string {
 	t.Cleanup(server.Close)
 	return server.URL
 }
+
+var clientKind, serverKind = trace.WithSpanKind(trace.SpanKindClient), trace.WithSpanKind(trace.SpanKindServer)
 
 var _, hasOverlay = any(&http.Server{}).(overlaid)
 

@@ -43,22 +43,30 @@ func (a attributes) request(r *http.Request, scheme, authority string) attribute
 	return a.text("network.protocol.version", strings.TrimPrefix(r.Proto, "HTTP/"))
 }
 
-func serverAttributes(r *http.Request) attributes {
+func (a attributes) server(r *http.Request) attributes {
 	scheme := "http"
 	if r.TLS != nil {
 		scheme = "https"
 	}
 	peer, port := splitAddress(r.RemoteAddr)
-	client, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ",")
-	a := make(attributes, 0, 12).request(r, scheme, r.Host).text("url.scheme", scheme).text("url.path", r.URL.Path)
+	client, _, _ := strings.Cut(firstLine(r.Header, "X-Forwarded-For"), ",")
+	a = a.request(r, scheme, r.Host).text("url.scheme", scheme).text("url.path", r.URL.Path)
 	a = a.text("network.peer.address", peer).number("network.peer.port", port).text("client.address", cmp.Or(client, peer))
-	return a.text("user_agent.original", r.UserAgent()).number("http.request.body.size", int(r.ContentLength))
+	return a.text("user_agent.original", firstLine(r.Header, "User-Agent")).number("http.request.body.size", int(r.ContentLength))
 }
 
-func clientAttributes(r *http.Request) attributes {
+func (a attributes) client(r *http.Request) attributes {
 	public := *r.URL
 	public.User = nil
-	return make(attributes, 0, 5).request(r, public.Scheme, public.Host).text("url.full", public.String())
+	return a.request(r, public.Scheme, public.Host).text("url.full", public.String())
+}
+
+// firstLine takes a name that is canonical already.
+func firstLine(header http.Header, name string) string {
+	if lines := header[name]; len(lines) > 0 {
+		return lines[0]
+	}
+	return ""
 }
 
 func splitAddress(authority string) (host string, port int) {
@@ -79,5 +87,12 @@ func requestName(method, pattern string) string {
 	if !slices.Contains(knownMethods, method) {
 		method = "HTTP"
 	}
-	return strings.TrimSuffix(method+" "+routeOf(pattern), " ")
+	route := routeOf(pattern)
+	switch {
+	case route == "":
+		return method
+	case len(pattern) == len(method)+1+len(route) && strings.HasPrefix(pattern, method) && pattern[len(method)] == ' ':
+		return pattern
+	}
+	return method + " " + route
 }

@@ -10,16 +10,10 @@
 package backtrail
 
 import (
-	"reflect"
-	"slices"
-
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/propagation"
-	"go.opentelemetry.io/otel/sdk/instrumentation"
-	"go.opentelemetry.io/otel/sdk/resource"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 
-	"backtrail/internal/otlp"
 	"backtrail/internal/visits"
 )
 
@@ -27,46 +21,16 @@ import (
 //
 // It also makes the provider the global one, and sets the global propagator to [Propagator] and W3C Baggage.
 // The provider needs no exporter. Start waits up to 2 s for the agent, and carries on without one.
-func Start(options ...sdktrace.TracerProviderOption) *sdktrace.TracerProvider {
-	// An SDK option cannot be read or wrapped. A provider that is never used shows what these and the environment ask for.
-	asked := sdktrace.NewTracerProvider(options...)
-	from, hasResource := setting[*resource.Resource](asked)
-	sampler, hasSampler := setting[sdktrace.Sampler](asked)
-	ids, hasIDs := setting[sdktrace.IDGenerator](asked)
-	if !hasSampler || sampler.Description() == sdktrace.ParentBased(sdktrace.AlwaysSample()).Description() {
-		sampler = sdktrace.AlwaysSample()
-	}
-	if usual, _ := setting[sdktrace.IDGenerator](sdktrace.NewTracerProvider()); reflect.TypeOf(ids) == reflect.TypeOf(usual) {
-		ids = nil
-	}
-
-	processor := visits.NewProcessor(otlp.NewSource(from, instrumentation.Scope{Name: visits.ScopeName}))
-	if !hasResource || !hasSampler || !hasIDs {
-		processor.Link.ReportUnfit("the plug-in cannot read the settings of this version of the SDK")
-	}
-	provider := sdktrace.NewTracerProvider(append(slices.Clip(options),
-		sdktrace.WithSampler(visits.Sampler{Sampler: sampler, Processor: processor, MakesIDs: ids == nil}),
-		sdktrace.WithIDGenerator(visits.IDs{Own: ids, Processor: processor}),
-		sdktrace.WithSpanProcessor(processor),
-	)...)
+func Start(options ...sdktrace.TracerProviderOption) *Provider {
+	provider := newProvider(options)
 	otel.SetTracerProvider(provider)
 	otel.SetTextMapPropagator(propagation.NewCompositeTextMapPropagator(Propagator(), propagation.Baggage{}))
-	hookNetHTTP(processor)
-	processor.Start(provider)
+	hookNetHTTP(provider.processor)
+	provider.processor.Start()
 	return provider
 }
 
 // Propagator takes the place of [propagation.TraceContext], for a program that sets propagators of its own.
 func Propagator() propagation.TextMapPropagator {
 	return visits.Propagator{}
-}
-
-// setting returns the provider's private field of this type.
-func setting[T any](provider *sdktrace.TracerProvider) (value T, found bool) {
-	for _, field := range reflect.ValueOf(provider).Elem().Fields() {
-		if field.Type() == reflect.TypeFor[T]() {
-			return *(*T)(field.Addr().UnsafePointer()), true
-		}
-	}
-	return value, false
 }

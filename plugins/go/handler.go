@@ -7,13 +7,10 @@ import (
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/codes"
-	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/visits"
 )
-
-var serverKind = trace.WithSpanKind(trace.SpanKindServer)
 
 // Handler traces the requests that next serves, and gives their responses trails.
 //
@@ -33,13 +30,15 @@ func (t traced) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		t.next.ServeHTTP(w, r)
 		return
 	}
-	request, isTraced := processor.RequestOf(trace.SpanContextFromContext(r.Context()))
+	request, isTraced := processor.RequestOf(r.Context())
 	if !isTraced || !request.Keep() {
 		serve(processor, t.next, w, r, false)
 		return
 	}
 	// The server's boundary watches the response. A middleware between the two may hide the route or a panic from it.
-	nameRequest(request, r.Method, patternOf(t.next, r))
+	if request.HasOwnSpan() {
+		nameRequest(request, r.Method, patternOf(t.next, r))
+	}
 	defer func() {
 		problem := recover()
 		if nameRequest(request, r.Method, r.Pattern); problem == nil {
@@ -53,56 +52,75 @@ func (t traced) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	t.next.ServeHTTP(w, r)
 }
 
-func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter, r *http.Request, isBoundary bool) {
-	request, isTraced := processor.RequestOf(trace.SpanContextFromContext(r.Context()))
-	outer, ownsSpan := r, isBoundary || !isTraced
+// serving is a request that serve watches.
+type serving struct {
+	response
+	inner *http.Request
+	// route is the pattern that the span's attribute has.
+	route                                  string
+	formerMark                             any
+	isBoundary, isKept, ownsSpan, hasEnded bool
+}
+
+func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter, outer *http.Request, isBoundary bool) {
+	request, isTraced := processor.RequestOf(outer.Context())
+	s := &serving{inner: outer, isBoundary: isBoundary, isKept: !isBoundary, ownsSpan: isBoundary || !isTraced}
 	// The server removes a form's temporary files, and an outer middleware may read the pattern.
-	defer func() { outer.MultipartForm, outer.Pattern = r.MultipartForm, r.Pattern }()
-	if ownsSpan {
-		r = r.WithContext(startRequest(processor.Tracer, r, next))
-		if request, isTraced = processor.RequestOf(trace.SpanContextFromContext(r.Context())); !isTraced {
-			next.ServeHTTP(w, r)
+	defer func() { outer.MultipartForm, outer.Pattern = s.inner.MultipartForm, s.inner.Pattern }()
+	if s.ownsSpan {
+		pattern := patternOf(next, outer)
+		s.inner = outer.WithContext(startRequest(processor, outer, pattern))
+		if request, isTraced = processor.RequestOf(s.inner.Context()); !isTraced {
+			next.ServeHTTP(w, s.inner)
 			return
 		}
-	}
-	if isBoundary {
-		request.StandIn()
-	}
-	unmark, response, hasReturned, hasEnded := request.MarkGoroutine(), newResponse(request, w, r), false, false
-	end := func() {
-		hasEnded = true
-		if ownsSpan {
-			if !isBoundary || request.IsStandIn() {
-				nameRequest(request, r.Method, r.Pattern)
-			}
-			endRequest(request, response)
-		}
 		if isBoundary {
-			request.Release()
+			request.StandIn()
 		}
-		unmark()
+		if handler, isOutermost := next.(traced); isBoundary && isOutermost {
+			// No middleware lies between the two, so Handler has nothing to add.
+			next, s.isKept, s.route = handler.next, request.Keep(), pattern
+			nameRequest(request, outer.Method, pattern)
+		}
 	}
+	s.formerMark = request.MarkGoroutine()
+	s.watch(request, w, s.inner)
+	hasReturned := false
 	defer func() {
-		if hasEnded {
+		if s.hasEnded {
 			return
 		}
 		// A panic that is raised again here keeps its stack.
 		problem := recover()
 		if hasReturned || problem == http.ErrAbortHandler {
-			response.finish(hasReturned)
+			s.finish(hasReturned)
 		} else {
 			request.Panic(problem)
 		}
-		if end(); problem != nil {
+		if s.end(); problem != nil {
 			panic(problem)
 		}
 	}()
-	if isBoundary && mayBeginH2C(r) {
+	if isBoundary && mayBeginH2C(outer) {
 		// The connection's streams are requests of their own.
-		response.onHijack = func() { reportUnseen(processor, hidesStreams); end() }
+		s.onHijack = func() { reportUnseen(processor, hidesStreams); s.end() }
 	}
-	next.ServeHTTP(response.writer(), r)
+	next.ServeHTTP(s.writer(), s.inner)
 	hasReturned = true
+}
+
+func (s *serving) end() {
+	s.hasEnded = true
+	if s.ownsSpan {
+		if (s.isKept || s.request.IsStandIn()) && s.inner.Pattern != s.route {
+			nameRequest(s.request, s.inner.Method, s.inner.Pattern)
+		}
+		endRequest(s.request, &s.response)
+	}
+	if s.isBoundary {
+		s.request.Release()
+	}
+	s.request.Unmark(s.formerMark)
 }
 
 // patternOf asks the router ahead of time. A request that dies is known only by the name that it began with.
@@ -124,14 +142,14 @@ func nameRequest(request visits.Request, method, pattern string) {
 	}
 }
 
-func startRequest(tracer trace.Tracer, r *http.Request, next http.Handler) context.Context {
+func startRequest(processor *visits.Processor, r *http.Request, pattern string) context.Context {
 	ctx := r.Context()
 	if trace.SpanContextFromContext(ctx).IsValid() {
 		// The server runs inside a span of its own, which must not gather every request.
 		ctx = trace.ContextWithSpanContext(ctx, trace.SpanContext{})
 	}
 	ctx = otel.GetTextMapPropagator().Extract(ctx, &visits.Headers{Header: r.Header})
-	ctx, _ = tracer.Start(ctx, requestName(r.Method, patternOf(next, r)), serverKind, trace.WithAttributes(serverAttributes(r)...))
+	ctx, _ = processor.StartSpan(ctx, requestName(r.Method, pattern), trace.SpanKindServer, make(attributes, 0, 12).server(r))
 	return ctx
 }
 
@@ -148,19 +166,12 @@ func endRequest(request visits.Request, response *response) {
 	known := make(attributes, 0, 2).number("http.response.status_code", status)
 	span.SetAttributes(known.number("http.response.body.size", int(response.written.Load()))...)
 	if status >= http.StatusInternalServerError {
-		failQuietly(span)
+		span.SetStatus(codes.Error, span.Status().Description)
 	}
 	span.End()
 }
 
-func fail(span trace.Span, errorType, message string) {
+func fail(span *visits.Span, errorType, message string) {
 	span.SetAttributes(attribute.String("error.type", errorType))
 	span.SetStatus(codes.Error, message)
-}
-
-// failQuietly sets the error status, and keeps any message that the span has.
-func failQuietly(span trace.Span) {
-	if readable, isReadable := span.(sdktrace.ReadOnlySpan); isReadable {
-		span.SetStatus(codes.Error, readable.Status().Description)
-	}
 }

@@ -12,18 +12,16 @@ const pieceLen = 256 << 10
 
 func (r *response) owed() int64 { return r.declared.Load() - r.written.Load() }
 
-func inPieces[T string | []byte](r *response, write func(T) (int, error)) func(T) (int, error) {
-	return func(content T) (total int, err error) {
-		r.begin(http.StatusOK)
-		for len(content)-total > pieceLen && int64(len(content)-total) <= r.owed() {
-			written, err := write(content[total : total+pieceLen])
-			if total += written; err != nil {
-				return total, err
-			}
+func inPieces[T string | []byte](r *response, write func(T) (int, error), content T) (total int, err error) {
+	r.begin(http.StatusOK)
+	for len(content)-total > pieceLen && int64(len(content)-total) <= r.owed() {
+		written, err := counted(r, write, content[total:total+pieceLen])
+		if total += written; err != nil {
+			return total, err
 		}
-		written, err := write(content[total:])
-		return total + written, err
 	}
+	written, err := counted(r, write, content[total:])
+	return total + written, err
 }
 
 // copyWithProgress keeps a file directly under its limit, so that the server can still use sendfile.

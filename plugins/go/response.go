@@ -1,21 +1,19 @@
 package backtrail
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"time"
 
-	"github.com/felixge/httpsnoop"
 	"go.opentelemetry.io/otel/attribute"
 
 	"backtrail/internal/served"
@@ -65,18 +63,16 @@ type response struct {
 	hijacked atomic.Pointer[served.Hijacked]
 }
 
-func newResponse(request visits.Request, w http.ResponseWriter, r *http.Request) *response {
-	tracestate := strings.Join(r.Header["Tracestate"], ",")
-	made := &response{request: request, stock: w, ctx: r.Context(), tracestate: tracestate}
-	made.isHead, made.isHTTP2, made.isTLS = r.Method == http.MethodHead, r.ProtoMajor == 2, r.TLS != nil
-	made.mayBeChunked = r.ProtoAtLeast(1, 1) && r.Method != http.MethodConnect
-	made.deadline.start(r)
+func (r *response) watch(request visits.Request, w http.ResponseWriter, asked *http.Request) {
+	r.request, r.stock, r.ctx, r.tracestate = request, w, asked.Context(), strings.Join(asked.Header["Tracestate"], ",")
+	r.isHead, r.isHTTP2, r.isTLS = asked.Method == http.MethodHead, asked.ProtoMajor == 2, asked.TLS != nil
+	r.mayBeChunked = asked.ProtoAtLeast(1, 1) && asked.Method != http.MethodConnect
+	r.deadline.start(asked)
 	if own, isWatched := w.(watched); isWatched {
-		made.cause = own.BacktrailWatch(made.noteLastWrite)
+		r.cause = own.BacktrailWatch(r.noteLastWrite)
 	} else {
-		made.exchange = served.ExchangeOf(r.Context(), w)
+		r.exchange = served.ExchangeOf(r.ctx, w)
 	}
-	return made
 }
 
 // begin runs just before the header is fixed.
@@ -88,7 +84,7 @@ func (r *response) begin(status int) {
 	r.status.Store(int32(status))
 	header, address := r.stock.Header(), ""
 	if local, isTCP := r.ctx.Value(http.LocalAddrContextKey).(*net.TCPAddr); isTCP && r.tracestate != "" {
-		address = local.String()
+		address = textOf(local)
 	}
 	// A proxying handler may have copied a callee's trail.
 	delete(header, replyHeader)
@@ -227,42 +223,6 @@ func (r *response) hasLeft() bool {
 	return r.isHijacked.Load() || !r.hasUnflushed() && (hasWholeLength || r.hasNoBody())
 }
 
-// writer has exactly the optional methods of the server's own.
-func (r *response) writer() http.ResponseWriter {
-	return httpsnoop.Wrap(r.stock, httpsnoop.Hooks{
-		WriteHeader: func(next httpsnoop.WriteHeaderFunc) httpsnoop.WriteHeaderFunc {
-			return func(status int) { r.begin(status); next(status) }
-		},
-		Write:       func(next httpsnoop.WriteFunc) httpsnoop.WriteFunc { return inPieces(r, counting(r, next)) },
-		WriteString: func(next httpsnoop.WriteStringFunc) httpsnoop.WriteStringFunc { return inPieces(r, counting(r, next)) },
-		ReadFrom:    func(next httpsnoop.ReadFromFunc) httpsnoop.ReadFromFunc { return r.copying(next) },
-		Flush:       func(httpsnoop.FlushFunc) httpsnoop.FlushFunc { return func() { _ = r.flush() } },
-		FlushError:  func(httpsnoop.FlushErrorFunc) httpsnoop.FlushErrorFunc { return r.flush },
-		SetWriteDeadline: func(next httpsnoop.SetWriteDeadlineFunc) httpsnoop.SetWriteDeadlineFunc {
-			return func(at time.Time) error {
-				err := next(at)
-				if err == nil && !r.isCut() {
-					r.deadline.set(at)
-				}
-				return err
-			}
-		},
-		Hijack: func(next httpsnoop.HijackFunc) httpsnoop.HijackFunc {
-			return func() (net.Conn, *bufio.ReadWriter, error) {
-				wasCut := r.isCut()
-				connection, buffers, err := next()
-				if err == nil && r.onHijack != nil {
-					r.status.CompareAndSwap(0, http.StatusSwitchingProtocols)
-					r.onHijack()
-				} else if err == nil {
-					r.noteHijack(connection, wasCut)
-				}
-				return connection, buffers, err
-			}
-		},
-	})
-}
-
 func (r *response) noteHijack(connection net.Conn, wasCut bool) {
 	sent := int(r.status.Load())
 	owesMore := sent == 0 || r.mayBeChunked && !r.hasNoBody() && r.stock.Header()["Content-Length"] == nil
@@ -284,43 +244,38 @@ func (r *response) noteHijack(connection net.Conn, wasCut bool) {
 	}
 }
 
-func counting[T string | []byte](r *response, write func(T) (int, error)) func(T) (int, error) {
-	return func(content T) (int, error) {
-		r.begin(http.StatusOK)
-		wasCut := r.isCut()
-		written, err := write(content)
-		r.noteWrite(int64(written), err, wasCut)
-		// HTTP/2 reports no length for a write that its client's leaving interrupts.
-		if err != nil && r.isHTTP2 && r.isCut() && r.written.Load()+int64(len(content)) > r.bufferLen() {
-			r.noteSent(wasCut)
-		}
-		return written, err
+func counted[T string | []byte](r *response, write func(T) (int, error), content T) (int, error) {
+	wasCut := r.isCut()
+	written, err := write(content)
+	r.noteWrite(int64(written), err, wasCut)
+	// HTTP/2 reports no length for a write that its client's leaving interrupts.
+	if err != nil && r.isHTTP2 && r.isCut() && r.written.Load()+int64(len(content)) > r.bufferLen() {
+		r.noteSent(wasCut)
 	}
+	return written, err
 }
 
-// copying first copies as much as makes the server send something. It hands the rest of the source on as it is, so that the
+// readFrom first copies as much as makes the server send something. It hands the rest of the source on as it is, so that the
 // server can still use sendfile.
-func (r *response) copying(readFrom httpsnoop.ReadFromFunc) httpsnoop.ReadFromFunc {
-	return func(source io.Reader) (first int64, err error) {
-		if !r.hasSent.Load() {
-			firstLen, wasCut := int64(sniffLen), r.isCut()
-			if r.isTLS {
-				firstLen = r.bufferLen() + 1
-			}
-			if first, err = r.copy(readFrom, io.LimitReader(source, firstLen)); err != nil || first < firstLen {
-				return first, err
-			}
-			r.noteSent(wasCut)
+func (r *response) readFrom(source io.Reader) (first int64, err error) {
+	if !r.hasSent.Load() {
+		firstLen, wasCut := int64(sniffLen), r.isCut()
+		if r.isTLS {
+			firstLen = r.bufferLen() + 1
 		}
-		rest, err := r.copyWithProgress(func(piece io.Reader) (int64, error) { return r.copy(readFrom, piece) }, source)
-		return first + rest, err
+		if first, err = r.copy(io.LimitReader(source, firstLen)); err != nil || first < firstLen {
+			return first, err
+		}
+		r.noteSent(wasCut)
 	}
+	rest, err := r.copyWithProgress(r.copy, source)
+	return first + rest, err
 }
 
-func (r *response) copy(readFrom httpsnoop.ReadFromFunc, source io.Reader) (int64, error) {
+func (r *response) copy(source io.Reader) (int64, error) {
 	hadBegun, wasCut := r.status.Load() != 0, r.isCut()
 	r.begin(http.StatusOK)
-	copied, err := readFrom(source)
+	copied, err := r.stock.(io.ReaderFrom).ReadFrom(source)
 	if r.deadline.hasPassed(headStart) && errors.Is(err, os.ErrDeadlineExceeded) {
 		r.noteWrite(copied, os.ErrDeadlineExceeded, wasCut)
 	} else {
@@ -332,6 +287,12 @@ func (r *response) copy(readFrom httpsnoop.ReadFromFunc, source io.Reader) (int6
 		r.declared.Store(0)
 	}
 	return copied, err
+}
+
+// textOf is as the address's String, at half its cost.
+func textOf(address *net.TCPAddr) string {
+	given := address.AddrPort()
+	return netip.AddrPortFrom(given.Addr().Unmap(), given.Port()).String()
 }
 
 func hasAny(header http.Header, names []string) bool {

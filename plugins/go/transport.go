@@ -1,7 +1,6 @@
 package backtrail
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +19,6 @@ import (
 	"backtrail/internal/trail"
 	"backtrail/internal/visits"
 )
-
-var clientKind = trace.WithSpanKind(trace.SpanKindClient)
 
 // Transport traces the requests that base sends, and reads their responses' trails. A nil base is [http.DefaultTransport].
 //
@@ -45,14 +42,16 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return t.base.RoundTrip(r)
 	}
 	if r.Header["Traceparent"] != nil && processor.AwaitsReply(r.Context()) {
-		return t.send(processor, r)
+		return t.send(r.Context(), processor, r, r.Header)
 	}
-	name := "HTTP " + cmp.Or(r.Method, http.MethodGet)
-	ctx, span := processor.Tracer.Start(r.Context(), name, clientKind, trace.WithAttributes(clientAttributes(r)...))
-	r = r.WithContext(ctx)
-	r.Header = r.Header.Clone()
-	otel.GetTextMapPropagator().Inject(ctx, &visits.Headers{Header: r.Header, Dialled: dialled(r.URL)})
-	response, err := t.send(processor, r)
+	name := "HTTP GET"
+	if r.Method != "" && r.Method != http.MethodGet {
+		name = "HTTP " + r.Method
+	}
+	ctx, span := processor.StartSpan(r.Context(), name, trace.SpanKindClient, make(attributes, 0, 6).client(r))
+	header := r.Header.Clone()
+	otel.GetTextMapPropagator().Inject(ctx, &visits.Headers{Header: header, Dialled: dialled(r.URL)})
+	response, err := t.send(ctx, processor, r, header)
 	if err != nil || response == nil {
 		fail(span, fmt.Sprintf("%T", err), fmt.Sprint(err))
 		span.End()
@@ -71,23 +70,27 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-func (t transport) send(processor *visits.Processor, r *http.Request) (*http.Response, error) {
-	tried := &attempts{}
-	ctx := context.WithValue(r.Context(), attemptsKey{}, tried)
-	r = r.WithContext(ctx)
+// send gives the base a copy of the request, with this context and header.
+func (t transport) send(ctx context.Context, processor *visits.Processor, r *http.Request, header http.Header) (*http.Response, error) {
 	// Another base may send the request all the same, and tell no hook.
 	_, isStock := t.base.(*http.Transport)
+	tried := &attempts{Context: ctx, isStock: isStock}
 	if isStock {
-		r = watchAttempt(r)
+		r = r.WithContext(tried.watch(tried))
+	} else {
+		r = r.WithContext(tried)
 	}
+	r.Header = header
 	wasOver := ctx.Err() != nil
 	response, err := t.base.RoundTrip(r)
+	if err == nil && response != nil {
+		processor.Replied(ctx, firstLine(response.Header, replyHeader), hasAny(response.Header, trail.ProxyHeaders))
+		delete(response.Header, replyHeader)
+		return response, nil
+	}
 	failed, isNetwork := errors.AsType[*net.OpError](err)
 	isRefused := tried.isWatched.Load() && isNetwork && failed.Op == "dial"
-	if err == nil && response != nil {
-		processor.Replied(ctx, response.Header.Get(replyHeader), hasAny(response.Header, trail.ProxyHeaders))
-		delete(response.Header, replyHeader)
-	} else if isStock && wasOver || !tried.hasConnected.Load() && (isStock || isRefused) {
+	if isStock && wasOver || !tried.hasConnected.Load() && (isStock || isRefused) {
 		// A call that never left can have no receiver running on.
 		processor.Replied(ctx, "", false)
 	}
@@ -97,18 +100,32 @@ func (t transport) send(processor *visits.Processor, r *http.Request) (*http.Res
 type attemptsKey struct{}
 
 // attempts says whether a call may have left. A base may dial again after a connection that took the request has broken.
-type attempts struct{ isWatched, hasConnected atomic.Bool }
+type attempts struct {
+	context.Context
+	// isStock says that the call goes straight to net/http, and has its hook already.
+	isStock                 bool
+	isWatched, hasConnected atomic.Bool
+}
 
-// watchAttempt is for a request that goes straight to net/http. Further out, its hook could be chained for good into
-// a ClientTrace that the application shares among its requests.
-func watchAttempt(r *http.Request) *http.Request {
-	tried, found := r.Context().Value(attemptsKey{}).(*attempts)
-	if !found {
-		return r
+func (a *attempts) Value(key any) any {
+	if _, isOwn := key.(attemptsKey); isOwn {
+		return a
 	}
-	tried.isWatched.Store(true)
-	hooks := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { tried.hasConnected.Store(true) }}
-	return r.WithContext(httptrace.WithClientTrace(context.WithValue(r.Context(), attemptsKey{}, nil), hooks))
+	return a.Context.Value(key)
+}
+
+// watch is for a request that goes straight to net/http. Further out, its hook could be chained for good into
+// a ClientTrace that the application shares among its requests.
+func (a *attempts) watch(ctx context.Context) context.Context {
+	a.isWatched.Store(true)
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { a.hasConnected.Store(true) }})
+}
+
+func watchAttempt(r *http.Request) *http.Request {
+	if tried, found := r.Context().Value(attemptsKey{}).(*attempts); found && !tried.isStock {
+		return r.WithContext(tried.watch(context.WithValue(r.Context(), attemptsKey{}, nil)))
+	}
+	return r
 }
 
 func dialled(target *url.URL) string {
@@ -124,7 +141,7 @@ func dialled(target *url.URL) string {
 // body ends its call's span once it has been read or closed.
 type body struct {
 	io.ReadCloser
-	span trace.Span
+	span *visits.Span
 }
 
 func (b *body) Read(into []byte) (int, error) {

@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"go.opentelemetry.io/contrib/instrumentation/google.golang.org/grpc/otelgrpc"
-	"go.opentelemetry.io/otel/trace"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -32,7 +31,7 @@ func ServerOptions(options ...otelgrpc.Option) []grpc.ServerOption {
 
 func requestOf(ctx context.Context) (_ visits.Request, found bool) {
 	if processor := visits.Current.Load(); processor != nil {
-		return processor.RequestOf(trace.SpanContextFromContext(ctx))
+		return processor.RequestOf(ctx)
 	}
 	return visits.Request{}, false
 }
@@ -52,7 +51,8 @@ func notePanic(ctx context.Context) {
 
 func markGoroutine(ctx context.Context) (unmark func()) {
 	if request, found := requestOf(ctx); found {
-		return request.MarkGoroutine()
+		former := request.MarkGoroutine()
+		return func() { request.Unmark(former) }
 	}
 	return func() {}
 }

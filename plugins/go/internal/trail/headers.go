@@ -1,6 +1,7 @@
 package trail
 
 import (
+	"encoding/hex"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,11 +29,13 @@ func Find(tracestate string) string {
 // Read parses a request's headers, each with its lines joined by commas. Unlike the stock propagator, it keeps the
 // trace beside unknown flags or a second traceparent, and the trail beside a malformed member.
 func Read(traceparent, tracestate string, key Key) trace.SpanContext {
-	lines := strings.SplitN(traceparent, ",", maxParentLines+1)
-	for _, line := range lines[:min(len(lines), maxParentLines)] {
+	hasMany, rest := strings.Contains(traceparent, ","), traceparent
+	for range maxParentLines {
+		var line string
+		line, rest, _ = strings.Cut(rest, ",")
 		parent := parseParent(strings.Trim(line, " \t"))
 		isCallers := parent.IsValid()
-		if isCallers && len(lines) > 1 {
+		if isCallers && hasMany {
 			_, isCallers = ParseDown(Find(tracestate)).Check(key, parent.TraceID())
 		}
 		if isCallers {
@@ -60,6 +63,18 @@ func parseParent(line string) trace.SpanContext {
 	return trace.NewSpanContext(trace.SpanContextConfig{TraceID: id, SpanID: span, TraceFlags: known, Remote: true})
 }
 
+// WriteParent returns a traceparent header.
+func WriteParent(span trace.SpanContext) string {
+	id, own, flags := span.TraceID(), span.SpanID(), span.TraceFlags()&(trace.FlagsSampled|trace.FlagsRandom)
+	header := hex.AppendEncode(append(make([]byte, 0, 64), "00-"...), id[:])
+	return string(append(hex.AppendEncode(append(header, '-'), own[:]), '-', '0', '0'+byte(flags)))
+}
+
+// Names reports whether a traceparent header has this span as its parent.
+func Names(traceparent string, span trace.SpanID) bool {
+	return span.IsValid() && strings.Contains(traceparent, string(hex.AppendEncode(make([]byte, 0, 16), span[:])))
+}
+
 // parseState leaves out each member that is malformed, repeats a key or finds no room.
 func parseState(header string) trace.TraceState {
 	state, err := trace.ParseTraceState(header)
@@ -79,7 +94,7 @@ func parseState(header string) trace.TraceState {
 
 // WriteState returns a tracestate header with the trail, and as many other vendors' members as W3C allows.
 func WriteState(trail string, inbound trace.TraceState) string {
-	members := []string{Member + "=" + trail}
+	members := append(make([]string, 0, 4), Member+"="+trail)
 	length := len(members[0])
 	inbound.Walk(func(key, value string) bool {
 		if key != Member {

@@ -1,6 +1,7 @@
 package trail
 
 import (
+	"encoding/hex"
 	"net"
 	"net/netip"
 	"strings"
@@ -47,7 +48,7 @@ func ParseBack(header string, id trace.TraceID, span trace.SpanID) Back {
 	crumbs, echo := splitCrumbs(rest)
 	switch {
 	case !isKnownVersion || crumbs == "":
-	case len(echo) == echoLen && !strings.HasSuffix(span.String(), echo):
+	case len(echo) == echoLen && string(hex.AppendEncode(make([]byte, 0, echoLen), span[len(span)-echoLen/2:])) != echo:
 	case strings.HasPrefix(crumbs, UnknownCrumb) && address == id.String():
 	default:
 		return Back{Text: head[:1+len(crumbs)], crumbs: crumbs, address: address}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base64"
+	"encoding/hex"
 	"strconv"
 	"strings"
 
@@ -96,13 +97,19 @@ func (down Down) Unchecked() string {
 	return down.signature
 }
 
+// WithoutSignature returns the trail with nothing left to check.
+func (down Down) WithoutSignature() Down {
+	down.signature = ""
+	return down
+}
+
 // Next returns the trail of a call from the visit that received this one.
 func (down Down) Next(span trace.SpanID, number uint32, own, signature string) string {
 	crumbs := func(from, to int) string {
 		return down.crumbs[min(from*crumbLen, len(down.crumbs)):min(to*crumbLen, len(down.crumbs))]
 	}
-	return "1" + span.String() + strconv.FormatUint(uint64(number), 16) + "." +
-		own + crumbs(1, 2) + crumbs(0, 1) + crumbs(2, maxPassed) + signature
+	head := strconv.AppendUint(hex.AppendEncode(append(make([]byte, 0, 32), '1'), span[:]), uint64(number), 16)
+	return string(head) + "." + own + crumbs(1, 2) + crumbs(0, 1) + crumbs(2, maxPassed) + signature
 }
 
 // splitCrumbs returns the first whole crumbs and what follows them, or nothing if the text is not base64url.
@@ -117,7 +124,12 @@ func splitCrumbs(text string) (crumbs, rest string) {
 }
 
 func isHex(text string) bool {
-	return strings.TrimLeft(text, "0123456789abcdef") == ""
+	for _, c := range []byte(text) {
+		if (c < '0' || c > '9') && (c < 'a' || c > 'f') {
+			return false
+		}
+	}
+	return true
 }
 
 // IsWord reports whether the text is 1 to limit printable ASCII characters with no space.

@@ -17,9 +17,6 @@ import (
 
 const maxDialledLen = 255
 
-// readParentKey keeps the parent that Extract has read, since a later propagator may replace it.
-type readParentKey struct{}
-
 // Propagator is W3C Trace Context with trails. Each Inject is a call.
 type Propagator struct {
 	propagation.TraceContext
@@ -32,23 +29,29 @@ func (stock Propagator) Extract(ctx context.Context, carrier propagation.TextMap
 		return stock.TraceContext.Extract(ctx, carrier)
 	}
 	parent := trail.Read(allLines(carrier, "traceparent"), allLines(carrier, "tracestate"), p.Link.State().Key)
-	if outer := p.rereadRequest(ctx, carrier); outer != nil {
-		ctx = context.WithValue(ctx, outerKey{}, outer)
-		switch isSame := keyOf(outer.span.Parent()) == keyOf(parent); {
+	outer := p.rereadRequest(ctx, carrier)
+	if outer == nil && !parent.IsValid() {
+		return ctx
+	}
+	read := new(*readingIn(ctx))
+	if read.Context = ctx; outer != nil {
+		read.outer = outer
+		switch isSame := keyOf(outer.span.parent) == keyOf(parent); {
 		case isSame && outer.isVacant():
-			ctx = trace.ContextWithSpanContext(context.WithValue(ctx, standInKey{}, outer), trace.SpanContext{})
-		case isSame:
-			return ctx
+			read.standIn = outer
+		case isSame || !parent.IsValid():
+			return read
 		}
 	}
 	if !parent.IsValid() {
-		return ctx
+		return trace.ContextWithSpanContext(read, trace.SpanContext{})
 	}
 	if p.isShutDown.Load() {
-		// The SDK will make no span for this request, whose caller would take this process for an outside API.
+		// No span will be recorded for this request, whose caller would take this process for an outside API.
 		p.Link.CountLoss()
 	}
-	return trace.ContextWithRemoteSpanContext(context.WithValue(ctx, readParentKey{}, parent), parent)
+	read.parent = parent
+	return trace.ContextWithRemoteSpanContext(read, parent)
 }
 
 func allLines(carrier propagation.TextMapCarrier, key string) string {
@@ -63,26 +66,28 @@ func (stock Propagator) Inject(ctx context.Context, carrier propagation.TextMapC
 	if asking, isProbe := carrier.(*probe); isProbe {
 		asking.isAnswered = true
 	}
-	p, span := Current.Load(), trace.SpanContextFromContext(ctx)
-	from := originOf(span)
-	if p == nil || from.visit == 0 {
+	p, above := Current.Load(), trace.SpanFromContext(ctx)
+	var from origin
+	if p != nil {
+		from = p.originOf(above)
+	}
+	if from.visit == 0 {
 		stock.TraceContext.Inject(ctx, carrier)
 		return
 	}
-	flags := span.TraceFlags() & (trace.FlagsSampled | trace.FlagsRandom)
-	carrier.Set("traceparent", "00-"+span.TraceID().String()+"-"+span.SpanID().String()+"-"+flags.String())
-	if p.injectIntoResponse(span, carrier) {
+	span, caller := above.SpanContext(), p.placeOf(above)
+	carrier.Set("traceparent", trail.WriteParent(span))
+	if p.injectIntoResponse(caller, carrier) {
 		return
 	}
 	state := p.Link.State()
-	next := from.inbound.Next(span.SpanID(), p.call(span, carrier), state.Crumb, cmp.Or(state.Key.Sign(span.TraceID()), from.inbound.Unchecked()))
+	next := from.inbound.Next(span.SpanID(), p.call(caller, span, carrier), state.Crumb, cmp.Or(state.Key.Sign(span.TraceID()), from.inbound.Unchecked()))
 	carrier.Set("tracestate", trail.WriteState(next, span.TraceState()))
 }
 
-// call records a call from the span, and returns its number.
-func (p *Processor) call(span trace.SpanContext, carrier propagation.TextMapCarrier) uint32 {
+// call records a call from the span, and returns its number. The caller is nil if the span has ended.
+func (p *Processor) call(caller *place, span trace.SpanContext, carrier propagation.TextMapCarrier) uint32 {
 	defer p.guard()
-	caller := p.places.get(span)
 	if caller == nil || !caller.visit.enter() {
 		caller = &place{visit: p.lateVisit(span, p.own, "", time.Now())}
 	}
@@ -92,7 +97,7 @@ func (p *Processor) call(span trace.SpanContext, carrier propagation.TextMapCarr
 	open := caller.liveSpan()
 	if request, isOwn := carrier.(*Headers); isOwn {
 		caller.dialled = either(trail.IsWord(request.Dialled, maxDialledLen), request.Dialled, "")
-	} else {
+	} else if caller.dialled = ""; open != nil {
 		caller.dialled = dialledBy(open)
 	}
 	caller.hasCalled = true
@@ -104,7 +109,7 @@ func (p *Processor) call(span trace.SpanContext, carrier propagation.TextMapCarr
 
 // AwaitsReply reports whether the context's span is a client's, and has a call that is not yet answered.
 func (p *Processor) AwaitsReply(ctx context.Context) bool {
-	caller := p.places.get(trace.SpanContextFromContext(ctx))
+	caller := p.placeOf(trace.SpanFromContext(ctx))
 	if caller == nil {
 		return false
 	}
@@ -117,7 +122,7 @@ func (p *Processor) AwaitsReply(ctx context.Context) bool {
 // Replied records the answer to the last call of the context's span. The header may be empty.
 func (p *Processor) Replied(ctx context.Context, header string, isProxied bool) {
 	defer p.guard()
-	caller := p.places.get(trace.SpanContextFromContext(ctx))
+	caller := p.placeOf(trace.SpanFromContext(ctx))
 	if caller == nil {
 		return
 	}
@@ -135,7 +140,7 @@ func (p *Processor) Replied(ctx context.Context, header string, isProxied bool) 
 //
 // A request or a message that left through some other propagator is a call all the same. A response that no hook has
 // read may have had a trail, so its call stays unanswered, and the trace is complete only with the receiver's visit.
-func (open *place) settleCalls(span sdktrace.ReadOnlySpan) {
+func (open *place) settleCalls(span *record) {
 	kind, awaited := span.SpanKind(), open.awaited
 	open.awaited = 0
 	if kind != trace.SpanKindClient && kind != trace.SpanKindProducer || open.hasCalled && awaited == 0 {
@@ -167,7 +172,7 @@ func (open *place) settleCalls(span sdktrace.ReadOnlySpan) {
 
 func dialledBy(span sdktrace.ReadOnlySpan) string {
 	// The address on a server's or a consumer's span is where its own work came in.
-	if span == nil || span.SpanKind() == trace.SpanKindServer || span.SpanKind() == trace.SpanKindConsumer {
+	if span.SpanKind() == trace.SpanKindServer || span.SpanKind() == trace.SpanKindConsumer {
 		return ""
 	}
 	var address, port, usualPort string

@@ -6,7 +6,6 @@ import (
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/codes"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
-	"go.opentelemetry.io/otel/sdk/trace/tracetest"
 	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/failure"
@@ -79,12 +78,12 @@ func (r Request) EndEarly(cut Cut) {
 // that for the request's outcome and not for another request.
 func (p *Processor) addSequel(request *place, role string, status sdktrace.Status, facts []attribute.KeyValue) {
 	parent, now := request.span.SpanContext(), time.Now()
-	sequel := tracetest.SpanStub{
-		Name: request.span.Name(), SpanKind: trace.SpanKindInternal, StartTime: now, EndTime: now, Status: status,
-		Parent: parent, SpanContext: parent.WithSpanID(markedSpanID()), Attributes: append(facts, request.span.Attributes()...),
+	sequel := &record{
+		tracer: request.span.tracer, name: request.span.Name(), kind: trace.SpanKindInternal, start: now, end: now, status: status,
+		parent: parent, own: parent.WithSpanID(markedSpanID()), attributes: append(facts, request.span.Attributes()...),
 	}
-	v := p.lateVisit(parent, request.source, sequel.Name, now)
+	v := p.lateVisit(parent, request.source, sequel.name, now)
 	v.records++
 	v.leave()
-	v.write(role, v.source, sequel.Snapshot())
+	v.write(role, v.source, sequel)
 }

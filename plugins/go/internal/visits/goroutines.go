@@ -23,15 +23,20 @@ type mark struct {
 	hasLateGap atomic.Bool
 }
 
-// MarkGoroutine makes the goroutine the request's.
-func (r Request) MarkGoroutine() (unmark func()) {
-	marks := r.processor.Marks
-	if marks == nil {
-		return func() {}
+// MarkGoroutine makes the goroutine the request's. Give Unmark what it returns.
+func (r Request) MarkGoroutine() (former any) {
+	if marks := r.processor.Marks; marks != nil {
+		former = marks.BacktrailMark()
+		marks.BacktrailSetMark(&mark{span: r.Span().own})
 	}
-	former := marks.BacktrailMark()
-	marks.BacktrailSetMark(&mark{span: r.Span().SpanContext()})
-	return func() { marks.BacktrailSetMark(former) }
+	return former
+}
+
+// Unmark gives the goroutine its former mark.
+func (r Request) Unmark(former any) {
+	if marks := r.processor.Marks; marks != nil {
+		marks.BacktrailSetMark(former)
+	}
 }
 
 // owner returns the mark of the request for which this goroutine works, or nil. A goroutine that no open request has
@@ -39,7 +44,7 @@ func (r Request) MarkGoroutine() (unmark func()) {
 func (p *Processor) owner() *mark {
 	own, _ := p.Marks.BacktrailMark().(*mark)
 	giver, _ := p.Marks.BacktrailGiver().(*mark)
-	if giver != nil && p.IsInRequest(giver.span) && (own == nil || !p.IsInRequest(own.span)) {
+	if giver != nil && p.isInRequest(giver.span) && (own == nil || !p.isInRequest(own.span)) {
 		return giver
 	}
 	return own

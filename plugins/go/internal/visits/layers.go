@@ -15,48 +15,31 @@ import (
 // One request may pass several middlewares that each make a server span, as with otelgin inside Handler.
 // Only the outermost span is judged and sees the response leave. Only an inner one has the route and the application's status.
 
-// outerKey keeps the open request whose headers a middleware has read again.
-type outerKey struct{}
-
 // rereadRequest returns the open request, if any, in which a middleware is reading HTTP or gRPC headers.
 func (p *Processor) rereadRequest(ctx context.Context, carrier propagation.TextMapCarrier) *place {
-	_, isHTTP := carrier.(propagation.HeaderCarrier)
-	request, found := p.RequestOf(trace.SpanContextFromContext(ctx))
-	if found && (isHTTP || strings.HasPrefix(carrier.Get("content-type"), "application/grpc")) {
-		return request.place()
+	request := p.placeOf(trace.SpanFromContext(ctx)).openRequest()
+	if _, isHTTP := carrier.(propagation.HeaderCarrier); request != nil && (isHTTP || strings.HasPrefix(carrier.Get("content-type"), "application/grpc")) {
+		return request
 	}
 	return nil
 }
 
-// localParent undoes what otelgrpc does on a port that it shares with HTTP: it calls the outer span a remote parent.
-func localParent(ctx context.Context, parent trace.SpanContext) trace.SpanContext {
-	if parent.IsRemote() {
-		if outer, found := ctx.Value(outerKey{}).(*place); found && originOf(parent.WithRemote(false)).visit == outer.visit.origin.visit {
-			return parent.WithRemote(false)
-		}
+// outerIn returns the span that a middleware further out has made for the request that this server span takes, or nil.
+func (open *place) outerIn(family *ancestry) *place {
+	if open.request == open {
+		return family.read.outer
 	}
-	return parent
-}
-
-// outerOf returns the span that a middleware further out has made for the request that this server span takes, or nil.
-func (p *Processor) outerOf(ctx context.Context, inner *place) *place {
-	if inner.request == inner.key {
-		outer, _ := ctx.Value(outerKey{}).(*place)
-		return outer
-	}
-	request, found := p.RequestOf(localParent(ctx, inner.span.Parent()))
-	if !found {
+	request := family.open.openRequest()
+	if request == nil {
 		return nil
 	}
 	// A handler may route requests of its own, as for a batch, and survive their failures. A router may strip a prefix.
-	isHTTP := textOf(inner.span, "http.request.method")+textOf(inner.span, "http.method") != ""
-	isRPC := textOf(inner.span, "rpc.system")+textOf(inner.span, "rpc.system.name") != ""
-	request.place().visit.mu.Lock()
-	defer request.place().visit.mu.Unlock()
-	if !isHTTP && !isRPC || !strings.HasSuffix(textOf(request.place().span, "url.path"), either(isHTTP, textOf(inner.span, "url.path"), "/"+inner.name)) {
+	isHTTP := textOf(open.span, "http.request.method")+textOf(open.span, "http.method") != ""
+	isRPC := textOf(open.span, "rpc.system")+textOf(open.span, "rpc.system.name") != ""
+	if !isHTTP && !isRPC || !strings.HasSuffix(textOf(request.span, "url.path"), either(isHTTP, textOf(open.span, "url.path"), "/"+open.name)) {
 		return nil
 	}
-	return request.place()
+	return request
 }
 
 // passName gives the plug-in's own span an inner one's route, and its name if that says more than the method.

@@ -10,7 +10,7 @@ import (
 
 // origin says how a visit began.
 //
-// The sampler writes it into the bt member of the first span's tracestate, which the SDK copies to every descendant.
+// It is in the bt member of the first span's tracestate, which every descendant inherits.
 // So work that outlives its request finds its visit from a bare span context, and the plug-in keeps nothing for it.
 type origin struct {
 	// visit is zero for a context that has no origin.
@@ -25,10 +25,20 @@ type origin struct {
 const originVersion = '0'
 
 func (o origin) String() string {
-	return string(originVersion) + strconv.FormatUint(o.visit, 16) + either(o.isSigned, either(o.isDelivery, "d", "s"), "u") + o.inbound.Text + o.inbound.Unchecked()
+	text := strconv.AppendUint(append(make([]byte, 0, 160), originVersion), o.visit, 16)
+	text = append(text, either(o.isSigned, either(o.isDelivery, "d", "s"), "u")...)
+	return string(append(append(text, o.inbound.Text...), o.inbound.Unchecked()...))
 }
 
-func originOf(span trace.SpanContext) origin {
+// originOf spares an open span the parsing of its tracestate.
+func (p *Processor) originOf(span trace.Span) origin {
+	if own, isOwn := span.(*Span); isOwn && own.place.isOpen.Load() {
+		return own.place.visit.origin
+	}
+	return originIn(span.SpanContext())
+}
+
+func originIn(span trace.SpanContext) origin {
 	const idEnd = 17
 	text := span.TraceState().Get(trail.Member)
 	if span.IsRemote() || len(text) <= idEnd || text[0] != originVersion {

@@ -1,10 +1,12 @@
 package visits
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"go.opentelemetry.io/otel/attribute"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
@@ -27,8 +29,10 @@ type place struct {
 	key    spanKey
 	visit  *visit
 	source *otlp.Source
-	// request is the span itself or its nearest ancestor that takes a request.
-	request spanKey
+	// request is the span itself or its nearest ancestor that takes a request, or nil.
+	request *place
+	// isOpen says that the place is in the table.
+	isOpen atomic.Bool
 	// responseStatus is the HTTP status of a request whose client has been sent some of its response.
 	responseStatus atomic.Int32
 	// outer is the span that a middleware further out has made for the same request, or nil.
@@ -50,9 +54,9 @@ type place struct {
 	facts             []attribute.KeyValue
 	isCut, isRecorded bool
 	// span gives way to weakSpan and sketch once it has been open for long.
-	span     sdktrace.ReadWriteSpan
-	weakSpan func() sdktrace.ReadOnlySpan
-	sketch   sdktrace.ReadOnlySpan
+	span     *Span
+	weakSpan weak.Pointer[Span]
+	sketch   *record
 
 	// Only the watcher uses these, once the place is in the table.
 	name     string
@@ -62,6 +66,41 @@ type place struct {
 	seenWrites uint32
 	stillLooks int
 	hasStalled bool
+}
+
+// current is the place of the span that now stands for this one.
+func (open *place) current() *place {
+	if b := open.boundary.Load(); b != nil {
+		return cmp.Or(b.successor.Load(), open)
+	}
+	return open
+}
+
+// ifOpen returns the current place, or nil if its span has been recorded. It takes nil too.
+func (open *place) ifOpen() *place {
+	if open == nil {
+		return nil
+	}
+	if open = open.current(); !open.isOpen.Load() {
+		return nil
+	}
+	return open
+}
+
+// openRequest returns the open request that the span lies in, or nil. It takes nil too.
+func (open *place) openRequest() *place {
+	if open == nil {
+		return nil
+	}
+	return open.request.ifOpen()
+}
+
+// placeOf returns nil unless the span is open. Only a bare span context or a wrapper of a span costs a search.
+func (p *Processor) placeOf(span trace.Span) *place {
+	if own, isOwn := span.(*Span); isOwn && own.tracer.processor == p {
+		return own.place.ifOpen()
+	}
+	return p.places.get(span.SpanContext())
 }
 
 // places has the open spans, in shards so that cores rarely share a lock.
@@ -86,6 +125,7 @@ func (table *places) put(added *place) {
 		s.open = map[spanKey]*place{}
 	}
 	s.open[added.key] = added
+	added.isOpen.Store(true)
 }
 
 // get returns nil unless the span is open, and the context has not been through a propagator.
@@ -98,12 +138,12 @@ func (table *places) get(span trace.SpanContext) *place {
 	return s.open[keyOf(span)]
 }
 
-func (table *places) take(key spanKey) *place {
-	s := table.lock(key)
+// take reports whether the place was open.
+func (table *places) take(ended *place) bool {
+	s := table.lock(ended.key)
 	defer s.Unlock()
-	found := s.open[key]
-	delete(s.open, key)
-	return found
+	delete(s.open, ended.key)
+	return ended.isOpen.Swap(false)
 }
 
 func (table *places) all() (found []*place) {

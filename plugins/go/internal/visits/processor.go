@@ -1,4 +1,4 @@
-// Package visits sorts the SDK's spans into visits, counts their calls and replies, and records each span as it ends.
+// Package visits makes spans, sorts them into visits, counts their calls and replies, and records each span as it ends.
 package visits
 
 import (
@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel"
-	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/sdk/instrumentation"
+	"go.opentelemetry.io/otel/sdk/resource"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
@@ -23,18 +24,32 @@ const ScopeName = "backtrail"
 // Current is the processor that the HTTP and gRPC hooks report to. They do nothing while it is nil.
 var Current atomic.Pointer[Processor]
 
-// Processor is the plug-in's span processor.
+// Settings are what the application has asked of the SDK.
+type Settings struct {
+	// Provider is what a span gives as its own.
+	Provider trace.TracerProvider
+	Resource *resource.Resource
+	// Sampler and IDs are nil unless the application has its own.
+	Sampler       sdktrace.Sampler
+	IDs           sdktrace.IDGenerator
+	Limits        sdktrace.SpanLimits
+	RecordsPanics bool
+}
+
+// Processor has the state of the plug-in.
 type Processor struct {
 	Link *agent.Link
-	// Tracer makes the plug-in's own spans.
-	Tracer trace.Tracer
 	// Marks is nil in a build with no overlay.
-	Marks   Marks
-	own     *otlp.Source
-	places  places
-	leaving leaving
-	// sources has an *otlp.Source for each scopeKey.
-	sources      sync.Map
+	Marks        Marks
+	settings     Settings
+	listeners    atomic.Pointer[[]sdktrace.SpanProcessor]
+	own          *otlp.Source
+	ownTracer    *tracer
+	stock        *sdktrace.TracerProvider
+	tracersMu    sync.RWMutex
+	tracers      map[scopeKey]*tracer
+	places       places
+	leaving      leaving
 	boot         atomic.Pointer[time.Time]
 	stop         context.CancelFunc
 	isShutDown   atomic.Bool
@@ -43,24 +58,26 @@ type Processor struct {
 	isReplaced bool
 }
 
-type scopeKey struct {
-	name, version, schemaURL string
-	attributes               attribute.Distinct
-}
-
-// NewProcessor connects to the agent. The plug-in's own records have this source.
-func NewProcessor(own *otlp.Source) *Processor {
-	p := &Processor{Link: agent.Connect(own), own: own}
+// NewProcessor connects to the agent.
+func NewProcessor(settings Settings) *Processor {
+	own := otlp.NewSource(settings.Resource, instrumentation.Scope{Name: ScopeName})
+	p := &Processor{Link: agent.Connect(own), settings: settings, own: own, tracers: map[scopeKey]*tracer{}}
+	p.stock = sdktrace.NewTracerProvider(sdktrace.WithRawSpanLimits(settings.Limits), sdktrace.WithSampler(sdktrace.AlwaysSample()))
+	p.ownTracer = p.newTracer(ScopeName)
+	p.SetListeners(nil)
 	p.readBootClock()
 	return p
 }
 
+// SetListeners sets the application's span processors.
+func (p *Processor) SetListeners(listeners []sdktrace.SpanProcessor) { p.listeners.Store(&listeners) }
+
 // Start begins the work in the background. Call it once the global provider and propagator are set.
-func (p *Processor) Start(provider *sdktrace.TracerProvider) {
+func (p *Processor) Start() {
 	ctx, stop := context.WithCancel(context.Background())
-	p.stop, p.Tracer = stop, provider.Tracer(ScopeName)
+	p.stop = stop
 	go p.Link.Run(ctx)
-	go p.watch(ctx, provider)
+	go p.watch(ctx)
 	Current.Store(p)
 }
 
@@ -72,63 +89,58 @@ func (p *Processor) guard() {
 	}
 }
 
-// OnStart implements [sdktrace.SpanProcessor].
-func (p *Processor) OnStart(ctx context.Context, span sdktrace.ReadWriteSpan) {
+// join gives a new span its place in a visit.
+func (p *Processor) join(s *Span, family *ancestry, from *origin) {
 	defer p.guard()
-	own, parent, kind := span.SpanContext(), localParent(ctx, span.Parent()), span.SpanKind()
-	added := &place{key: keyOf(own), source: p.sourceOf(span), span: span, name: span.Name(), role: roleSpan}
-	from, above := originOf(own), p.places.get(parent)
-	if standIn := standInFor(ctx); standIn != nil && standIn.visit.origin.visit == from.visit {
+	added, above, aboveVisit := s.place, family.open, family.origin.visit
+	added.key, added.span, added.name, added.role = keyOf(s.own), s, s.Name(), roleSpan
+	if standIn := family.standIn; standIn != nil && standIn.visit.origin.visit == from.visit {
 		if standIn.key == added.key && added.succeed(standIn) {
 			p.places.put(added)
 			return
 		}
-		above, parent = standIn, standIn.span.SpanContext()
+		above, aboveVisit = standIn, from.visit
 	}
 	switch {
 	case above != nil && above.visit.origin.visit == from.visit && above.visit.enter():
 		added.visit, added.request = above.visit, above.request
-	case originOf(parent).visit == from.visit:
-		added.visit, added.role = p.lateVisit(own, added.source, added.name, span.StartTime()), roleTop
+	case aboveVisit == from.visit:
+		added.visit, added.role = p.lateVisit(s.own, added.source, added.name, s.start), roleTop
 	default:
 		// A span of any kind may continue a message's trace. No caller waits for it, so its failure is its own to fire.
-		isEntry := kind != trace.SpanKindServer || !from.isSigned
-		added.visit, added.role = p.newVisit(own.TraceID(), from.visit, from, added.source), either(isEntry, roleEntry, roleTop)
-		added.visit.begin(isEntry || from.isDelivery, span.StartTime(), p.bootMs(), number(parent.SpanID()), from.inbound.Text+from.inbound.Unchecked(), added.name)
-		if kind == trace.SpanKindServer {
-			added.request = added.key
+		isEntry := s.kind != trace.SpanKindServer || !from.isSigned
+		added.visit, added.role = p.newVisit(added.key.trace, from.visit, *from, added.source), either(isEntry, roleEntry, roleTop)
+		added.visit.begin(isEntry || from.isDelivery, s.start, number(family.parent.SpanID()), from.inbound.Text+from.inbound.Unchecked(), added.name)
+		if s.kind == trace.SpanKindServer {
+			added.request = added
 		}
 	}
-	if kind == trace.SpanKindConsumer {
+	if s.kind == trace.SpanKindConsumer {
 		added.role = roleEntry
 	}
-	if kind == trace.SpanKindServer {
-		if added.outer = p.outerOf(ctx, added); added.outer != nil {
-			p.passName(span, added.outer)
+	if s.kind == trace.SpanKindServer {
+		if added.outer = added.outerIn(family); added.outer != nil {
+			p.passName(s, added.outer)
 		}
 	}
 	p.places.put(added)
 }
 
 func (p *Processor) newVisit(id trace.TraceID, number uint64, from origin, source *otlp.Source) *visit {
-	return &visit{id: agent.VisitID{Trace: id, Number: number}, origin: from, source: source, outlet: p.Link.State().Outlet, bootMs: p.bootMs}
+	return &visit{id: agent.VisitID{Trace: id, Number: number}, origin: from, source: source, outlet: p.Link.State().Outlet, processor: p}
 }
 
 // lateVisit begins a visit for work under a span that has ended. Its parent is the visit that the work came from.
 func (p *Processor) lateVisit(span trace.SpanContext, source *otlp.Source, operation string, start time.Time) *visit {
-	late := p.newVisit(span.TraceID(), markedID(), originOf(span), source)
-	late.begin(false, start, p.bootMs(), late.origin.visit, "", operation)
+	late := p.newVisit(span.TraceID(), markedID(), originIn(span), source)
+	late.begin(false, start, late.origin.visit, "", operation)
 	return late
 }
 
-// OnEnd implements [sdktrace.SpanProcessor].
-func (p *Processor) OnEnd(span sdktrace.ReadOnlySpan) {
+// finish records the span of a place, which is nil if that has been recorded.
+func (p *Processor) finish(ended *place, span *record) {
 	defer p.guard()
-	if open := p.places.get(span.SpanContext()); open != nil && open.holds(span) {
-		return
-	}
-	ended := p.places.take(keyOf(span.SpanContext()))
-	if ended == nil {
+	if ended == nil || ended.holds(span) || !p.places.take(ended) {
 		return
 	}
 	if ended.outer != nil {
@@ -138,7 +150,7 @@ func (p *Processor) OnEnd(span sdktrace.ReadOnlySpan) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if ended.isRecorded = true; ended.failure != nil || ended.facts != nil {
-		span = amendedSpan{span, ended.failure, ended.facts}
+		span = span.amended(ended.failure, ended.facts)
 	}
 	ended.settleCalls(span)
 	v.records++
@@ -146,29 +158,21 @@ func (p *Processor) OnEnd(span sdktrace.ReadOnlySpan) {
 	v.write(ended.role, ended.source, span)
 }
 
-// ForceFlush implements [sdktrace.SpanProcessor].
+// ForceFlush posts what waits for the agent.
 func (p *Processor) ForceFlush(ctx context.Context) error {
+	if p.isShutDown.Load() {
+		return nil
+	}
 	return p.Link.Flush(ctx)
 }
 
-// Shutdown implements [sdktrace.SpanProcessor].
+// Shutdown records what it still can, and ends the work in the background.
 func (p *Processor) Shutdown(ctx context.Context) error {
-	p.isShutDown.Store(true)
+	if p.isShutDown.Swap(true) {
+		return nil
+	}
 	p.stop()
 	p.lookAtLeaving()
 	p.recordAbandoned()
 	return p.Link.Flush(ctx)
-}
-
-func (p *Processor) sourceOf(span sdktrace.ReadOnlySpan) *otlp.Source {
-	scope := span.InstrumentationScope()
-	if scope.Name == ScopeName {
-		return p.own
-	}
-	key := scopeKey{scope.Name, scope.Version, scope.SchemaURL, scope.Attributes.Equivalent()}
-	source, found := p.sources.Load(key)
-	if !found {
-		source, _ = p.sources.LoadOrStore(key, otlp.NewSource(span.Resource(), scope))
-	}
-	return source.(*otlp.Source)
 }

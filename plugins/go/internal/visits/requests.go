@@ -1,7 +1,7 @@
 package visits
 
 import (
-	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"runtime/debug"
@@ -26,29 +26,19 @@ type Request struct {
 }
 
 // place is that of the span which now stands for the request.
-func (r Request) place() *place {
-	if b := r.first.boundary.Load(); b != nil {
-		return cmp.Or(b.successor.Load(), r.first)
-	}
-	return r.first
-}
+func (r Request) place() *place { return r.first.current() }
 
 // Span returns the request's own span.
-func (r Request) Span() trace.Span { return r.place().span }
+func (r Request) Span() *Span { return r.place().span }
 
-// RequestOf returns the open request that the span lies in.
-func (p *Processor) RequestOf(span trace.SpanContext) (_ Request, found bool) {
-	inner := p.places.get(span)
-	if inner != nil && inner.request != inner.key {
-		inner = p.places.get(span.WithSpanID(inner.request.span))
-	}
-	return Request{p, inner}, inner != nil
+// RequestOf returns the open request that the context's span lies in.
+func (p *Processor) RequestOf(ctx context.Context) (_ Request, found bool) {
+	request := p.placeOf(trace.SpanFromContext(ctx)).openRequest()
+	return Request{p, request}, request != nil
 }
 
-// IsInRequest reports whether the span lies in an open request.
-func (p *Processor) IsInRequest(span trace.SpanContext) bool {
-	_, found := p.RequestOf(span)
-	return found
+func (p *Processor) isInRequest(span trace.SpanContext) bool {
+	return p.places.get(span).openRequest() != nil
 }
 
 // Respond notes that the client has been sent some of the response.
@@ -123,31 +113,26 @@ func (r Request) ExpectDeath() {
 	}
 }
 
-// amendedSpan has what the hooks have seen, and the SDK's span lacks.
-type amendedSpan struct {
-	sdktrace.ReadOnlySpan
-	failure *sdktrace.Status
-	facts   []attribute.KeyValue
-}
-
-func (s amendedSpan) Status() sdktrace.Status {
-	if own := s.ReadOnlySpan.Status(); s.failure == nil || own.Code == codes.Error {
-		return own
+// amended returns a copy with what the hooks have seen, and the application's span lacks.
+func (r record) amended(failure *sdktrace.Status, facts []attribute.KeyValue) *record {
+	if failure != nil && r.status.Code != codes.Error {
+		r.status = *failure
 	}
-	return *s.failure
+	if failure == nil && r.details != nil {
+		r.details = withoutAbort{r.details}
+	}
+	r.attributes = slices.Clone(r.attributes)
+	for _, fact := range facts {
+		r.attributes = append(slices.DeleteFunc(r.attributes, func(pair attribute.KeyValue) bool { return pair.Key == fact.Key }), fact)
+	}
+	return &r
 }
 
-// Events leaves out the abort by which a handler gives up a response that another side has cut off.
-func (s amendedSpan) Events() []sdktrace.Event {
+// withoutAbort leaves out the abort by which a handler gives up a response that another side has cut off.
+type withoutAbort struct{ sdktrace.ReadOnlySpan }
+
+func (s withoutAbort) Events() []sdktrace.Event {
 	return slices.DeleteFunc(slices.Clone(s.ReadOnlySpan.Events()), func(event sdktrace.Event) bool {
-		return s.failure == nil && slices.Contains(event.Attributes, attribute.String("exception.message", http.ErrAbortHandler.Error()))
+		return slices.Contains(event.Attributes, attribute.String("exception.message", http.ErrAbortHandler.Error()))
 	})
-}
-
-func (s amendedSpan) Attributes() []attribute.KeyValue {
-	pairs := slices.Clone(s.ReadOnlySpan.Attributes())
-	for _, fact := range s.facts {
-		pairs = append(slices.DeleteFunc(pairs, func(pair attribute.KeyValue) bool { return pair.Key == fact.Key }), fact)
-	}
-	return pairs
 }

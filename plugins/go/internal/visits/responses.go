@@ -5,7 +5,6 @@ import (
 	"runtime"
 
 	"go.opentelemetry.io/otel/propagation"
-	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/trail"
 )
@@ -20,9 +19,8 @@ var (
 // injectIntoResponse reports whether the Inject that calls it is no call. The handler may inject under the same span.
 //
 // Fiber has no Handler to take off a trail that its handler has copied, so that header is emptied.
-func (p *Processor) injectIntoResponse(span trace.SpanContext, carrier propagation.TextMapCarrier) bool {
-	request := p.places.get(span)
-	if request == nil || request.request != request.key && request.outer == nil || request.source == p.own {
+func (p *Processor) injectIntoResponse(request *place, carrier propagation.TextMapCarrier) bool {
+	if request == nil || request.request != request && request.outer == nil || request.source == p.own {
 		return false
 	}
 	var callers [16]uintptr

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"go.opentelemetry.io/otel/propagation"
-	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/otlp"
 	"backtrail/internal/trail"
@@ -14,7 +13,7 @@ import (
 
 type injector struct {
 	processor *Processor
-	span      trace.SpanContext
+	span      *place
 	carrier   propagation.MapCarrier
 }
 
@@ -28,8 +27,8 @@ func TestOnlyTheMiddlewaresOwnInjectIsIntoItsResponse(t *testing.T) {
 		defer func(stock *regexp.Regexp) { *callers = stock }(*callers)
 		*callers = regexp.MustCompile(`\.middleware$`)
 	}
-	i := injector{&Processor{}, trace.NewSpanContext(trace.SpanContextConfig{TraceID: trace.TraceID{1}, SpanID: trace.SpanID{1}}), propagation.MapCarrier{trail.ReplyHeader: "copied"}}
-	i.processor.places.put(&place{key: keyOf(i.span), request: keyOf(i.span), source: &otlp.Source{}})
+	i := injector{&Processor{}, &place{source: &otlp.Source{}}, propagation.MapCarrier{trail.ReplyHeader: "copied"}}
+	i.span.request = i.span
 	assert.Equal(t, []bool{false, true}, middleware(i, func() bool { return i.Inject() }))
 	assert.Empty(t, i.carrier.Get(trail.ReplyHeader))
 }

@@ -1,18 +1,11 @@
 package visits
 
 import (
-	"context"
 	"sync/atomic"
-
-	sdktrace "go.opentelemetry.io/otel/sdk/trace"
-	"go.opentelemetry.io/otel/trace"
 )
 
 // The span that a server's boundary starts is a stand-in. The first middleware that reads the request's headers and
 // starts a span takes its ID and its place, and the stand-in is then never ended. So a request has one span either way.
-
-// standInKey keeps the stand-in whose request's headers a middleware has read.
-type standInKey struct{}
 
 // boundary is a request's state from its server's boundary to its handler's end.
 type boundary struct {
@@ -21,7 +14,7 @@ type boundary struct {
 	successor atomic.Pointer[place]
 
 	// The visit's lock guards these. A successor that has ended is held until the boundary has seen the response's end.
-	held   sdktrace.ReadOnlySpan
+	held   *record
 	isOver bool
 }
 
@@ -54,12 +47,12 @@ func (r Request) Release() {
 	b.held, b.isOver = nil, true
 	r.first.visit.mu.Unlock()
 	if held != nil {
-		r.processor.OnEnd(held)
+		r.processor.finish(r.first.ifOpen(), held)
 	}
 }
 
 // holds reports whether the span must wait for Release.
-func (open *place) holds(span sdktrace.ReadOnlySpan) bool {
+func (open *place) holds(span *record) bool {
 	b := open.boundary.Load()
 	if b == nil {
 		return false
@@ -77,18 +70,9 @@ func (open *place) isVacant() bool {
 	return b != nil && !b.isClaimed.Load()
 }
 
-// standInFor returns the stand-in beside which a span of this context starts, or nil.
-func standInFor(ctx context.Context) *place {
-	standIn, _ := ctx.Value(standInKey{}).(*place)
-	if standIn == nil || keyOf(standIn.span.Parent()) != keyOf(trace.SpanContextFromContext(ctx)) {
-		return nil
-	}
-	return standIn
-}
-
 // claim returns the stand-in's IDs, for one span alone.
-func claim(ctx context.Context) (_ spanKey, isClaimed bool) {
-	if standIn := standInFor(ctx); standIn != nil && standIn.boundary.Load().isClaimed.CompareAndSwap(false, true) {
+func (a *ancestry) claim() (_ spanKey, isClaimed bool) {
+	if standIn := a.standIn; standIn != nil && standIn.boundary.Load().isClaimed.CompareAndSwap(false, true) {
 		return standIn.key, true
 	}
 	return spanKey{}, false
@@ -102,9 +86,10 @@ func (open *place) succeed(standIn *place) bool {
 	if b.isOver {
 		return false
 	}
-	open.visit, open.request, open.role, open.name = standIn.visit, open.key, standIn.role, standIn.name
+	open.visit, open.request, open.role, open.name = standIn.visit, open, standIn.role, standIn.name
 	open.responseStatus.Store(standIn.responseStatus.Load())
 	open.boundary.Store(b)
+	open.isOpen.Store(true)
 	b.successor.Store(open)
 	return true
 }

@@ -1,40 +1,37 @@
 package visits
 
 import (
-	"reflect"
 	"runtime"
-	"slices"
-	"unsafe"
 	"weak"
 
 	"go.opentelemetry.io/otel/attribute"
-	sdktrace "go.opentelemetry.io/otel/sdk/trace"
-	"go.opentelemetry.io/otel/sdk/trace/tracetest"
 )
 
 // liveSpan returns nil for a span that has been freed. It needs the visit's lock.
-func (open *place) liveSpan() sdktrace.ReadOnlySpan {
-	if open.weakSpan != nil {
-		return open.weakSpan()
+func (open *place) liveSpan() *Span {
+	if open.span != nil {
+		return open.span
 	}
-	return open.span
+	return open.weakSpan.Value()
 }
 
 // mayBeAbandoned excludes a request's own span, since a request that is dropped has hung. It needs the visit's lock.
 func (open *place) mayBeAbandoned() bool {
-	return open.role == roleSpan || open.role == roleTop && open.request != open.key
+	return open.role == roleSpan || open.role == roleTop && open.request != open
 }
 
 // abandoned returns a stand-in for a span that nothing can end any more, or nil. Such a span would keep its visit open
 // for ever. The first look lets the span be freed, and later ones find out whether it has been.
-func (open *place) abandoned() sdktrace.ReadOnlySpan {
+func (open *place) abandoned() *record {
 	open.visit.mu.Lock()
 	defer open.visit.mu.Unlock()
 	if !open.mayBeAbandoned() {
 		return nil
 	}
 	if open.span != nil {
-		open.sketch, open.weakSpan, open.span = sketchOf(open.span), weaken(open.span), nil
+		open.sketch, open.weakSpan, open.span = open.span.sketch(), weak.Make(open.span), nil
+		open.sketch.attributes = append(open.sketch.attributes, attribute.Bool("backtrail.unended", true))
+		open.sketch.end = open.sketch.start
 	}
 	if open.liveSpan() == nil {
 		return open.sketch
@@ -54,26 +51,7 @@ func (p *Processor) recordAbandoned() {
 	}
 	for _, open := range all {
 		if sketch := open.abandoned(); sketch != nil {
-			p.OnEnd(sketch)
+			p.finish(open, sketch)
 		}
-	}
-}
-
-// sketchOf goes through tracetest, which is the only way to make a ReadOnlySpan outside the SDK.
-func sketchOf(span sdktrace.ReadOnlySpan) sdktrace.ReadOnlySpan {
-	sketch := tracetest.SpanStubFromReadOnlySpan(span)
-	sketch.Attributes = append(slices.Clone(sketch.Attributes), attribute.Bool("backtrail.unended", true))
-	sketch.EndTime = sketch.StartTime
-	return sketch.Snapshot()
-}
-
-// weaken makes a weak pointer to a span. The span's type is private to the SDK, so the pointer is to its first byte.
-func weaken(span sdktrace.ReadOnlySpan) func() sdktrace.ReadOnlySpan {
-	kind, pointer := reflect.TypeOf(span).Elem(), weak.Make((*byte)(reflect.ValueOf(span).UnsafePointer()))
-	return func() sdktrace.ReadOnlySpan {
-		if first := pointer.Value(); first != nil {
-			return reflect.NewAt(kind, unsafe.Pointer(first)).Interface().(sdktrace.ReadOnlySpan)
-		}
-		return nil
 	}
 }

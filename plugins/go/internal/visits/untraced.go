@@ -13,6 +13,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/agent"
+	"backtrail/internal/trail"
 )
 
 var httpDatabases = strings.Fields("elasticsearch opensearch clickhouse couchdb influxdb trino dynamodb aws.dynamodb cosmosdb azure.cosmosdb")
@@ -21,13 +22,16 @@ var httpDatabases = strings.Fields("elasticsearch opensearch clickhouse couchdb 
 // Its receiver may be in the fleet, and the trace would be complete without it.
 func (p *Processor) CheckCall(call *http.Request) {
 	defer p.guard()
+	span, parent := trace.SpanContextFromContext(call.Context()), (&Headers{Header: call.Header}).Get("traceparent")
+	if !span.IsRemote() && trail.Names(parent, span.SpanID()) {
+		return
+	}
 	if call.Header[agent.ProcessHeader] != nil || strings.HasPrefix(call.Header.Get("User-Agent"), "OTel ") {
 		return
 	}
-	span := trace.SpanContextFromContext(call.Context())
 	var owner *mark
 	var isQuery bool
-	if originOf(span).visit != 0 {
+	if originIn(span).visit != 0 {
 		isQuery, _ = asHTTPQuery(p.places.get(span))
 	} else if owner = p.owner(); owner == nil {
 		return
@@ -39,15 +43,15 @@ func (p *Processor) CheckCall(call *http.Request) {
 		})
 	}
 	// A proxy copies its own caller's header.
-	isCopy, parent := false, call.Header.Get("Traceparent")
-	if request, found := p.RequestOf(span); found {
-		own := request.place().span
-		span, isCopy = own.SpanContext(), own.Parent().IsRemote() && strings.Contains(parent, own.Parent().SpanID().String())
+	isCopy := false
+	if request := p.places.get(span).openRequest(); request != nil {
+		own := request.span
+		span, isCopy = own.SpanContext(), own.Parent().IsRemote() && trail.Names(parent, own.Parent().SpanID())
 	}
-	if parent != "" && !isCopy || isQuery || owner != nil && !p.IsInRequest(span) && owner.hasLateGap.Swap(true) {
+	if parent != "" && !isCopy || isQuery || owner != nil && !p.isInRequest(span) && owner.hasLateGap.Swap(true) {
 		return
 	}
-	p.call(span, &Headers{})
+	p.call(p.places.get(span), span, &Headers{})
 	p.warnOfClient.Do(func() { otel.Handle(errors.New("an HTTP client lacks backtrail.Transport, so its calls leave gaps")) })
 }
 

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/agent"
@@ -36,11 +35,11 @@ var spareBuffers = sync.Pool{New: func() any { return &buffers{line: make([]byte
 //
 // All methods but enter need the lock.
 type visit struct {
-	id     agent.VisitID
-	origin origin
-	source *otlp.Source
-	outlet agent.Outlet
-	bootMs func() uint64
+	id        agent.VisitID
+	origin    origin
+	source    *otlp.Source
+	outlet    agent.Outlet
+	processor *Processor
 
 	mu                   sync.Mutex
 	open, calls, records uint32
@@ -51,11 +50,11 @@ type visit struct {
 }
 
 // begin opens the visit for one span or call.
-func (v *visit) begin(isEntry bool, start time.Time, bootMs, parent uint64, inbound, operation string) {
+func (v *visit) begin(isEntry bool, start time.Time, parent uint64, inbound, operation string) {
 	v.open, v.isEntry = 1, isEntry
 	line := append(make([]byte, 0, 160), either(isEntry, "begin entry", "begin inner")...)
 	line = appendNumber(line, uint64(max(start.UnixNano(), 0)), 10)
-	line = appendNumber(strconv.AppendUint(append(line, '/'), bootMs, 10), parent, 16)
+	line = appendNumber(strconv.AppendUint(append(line, '/'), v.processor.bootMs(), 10), parent, 16)
 	operation = strings.ReplaceAll(operation[:min(len(operation), 255)], "\n", " ")
 	v.pending = append(appendWord(appendWord(line, inbound), operation), '\n')
 	v.write(roleNote, v.source, nil)
@@ -82,7 +81,7 @@ func (v *visit) leave() {
 func (v *visit) addCall(span trace.SpanID, isMessage bool, dialled string) uint32 {
 	v.calls++
 	v.records++
-	call := trail.CallNumber(v.calls, v.bootMs())
+	call := trail.CallNumber(v.calls, v.processor.bootMs())
 	line := appendNumber(append(v.pending, either(isMessage, "call message", "call request")...), number(span), 16)
 	v.pending = append(appendWord(appendNumber(line, uint64(call), 10), dialled), " \n"...)
 	return call
@@ -95,19 +94,19 @@ func (v *visit) addReply(call uint32, back trail.Back, isDirect bool) {
 }
 
 // write sends the pending lines on the span, or on a note if there is none.
-func (v *visit) write(role string, source *otlp.Source, span sdktrace.ReadOnlySpan) {
+func (v *visit) write(role string, source *otlp.Source, span *record) {
 	b := spareBuffers.Get().(*buffers)
 	head := appendWord(appendNumber(append(b.stamp[:0], '1'), v.id.Number, 16), role)
 	b.stamp = append(append(append(appendNumber(head, v.outlet.DelayMs(), 10), '\n'), v.pending...), '.')
 	line := agent.Line{Source: source, Visit: v.id, Begins: !v.hasWritten, Ends: v.open == 0}
-	line.IsUnanswered, line.Answers = line.Begins && v.isEntry, role == roleSpan && span != nil && span.Name() == streamMarker
+	line.IsUnanswered, line.Answers = line.Begins && v.isEntry, role == roleSpan && span != nil && span.name == streamMarker
 	v.pending, v.hasWritten = v.pending[:0], true
 	if span == nil {
 		b.line = otlp.AppendNote(b.line[:agent.LinePrefixLen], v.id.Trace, "", b.stamp)
 	} else {
 		b.line = otlp.AppendSpan(b.line[:agent.LinePrefixLen], span, b.stamp)
 	}
-	if line.Bytes = b.line; role == roleEntry || role == roleCancelled {
+	if line.Bytes = b.line; span != nil && (role == roleEntry || role == roleCancelled) {
 		line.Entry = span
 	}
 	v.outlet.Write(line)

@@ -35,7 +35,7 @@ type probe struct {
 }
 
 // watch looks after the spans that stay open, and checks that the plug-in is still installed.
-func (p *Processor) watch(ctx context.Context, provider *sdktrace.TracerProvider) {
+func (p *Processor) watch(ctx context.Context) {
 	for ticks := time.Tick(agent.Interval); ; {
 		select {
 		case <-ctx.Done():
@@ -44,7 +44,7 @@ func (p *Processor) watch(ctx context.Context, provider *sdktrace.TracerProvider
 		}
 		p.Link.Maintain()
 		p.readBootClock()
-		p.checkGlobals(provider)
+		p.checkGlobals()
 		p.lookAtLeaving()
 		for _, open := range p.places.all() {
 			if open.looks++; open.looks > youngLooks {
@@ -54,19 +54,19 @@ func (p *Processor) watch(ctx context.Context, provider *sdktrace.TracerProvider
 	}
 }
 
-func (p *Processor) checkGlobals(provider *sdktrace.TracerProvider) {
+func (p *Processor) checkGlobals() {
 	defer p.guard()
 	asking := probe{MapCarrier: propagation.MapCarrier{}}
 	if otel.GetTextMapPropagator().Inject(context.Background(), &asking); !asking.isAnswered {
 		p.Link.ReportUnfit("the global propagator lacks backtrail.Propagator")
 	}
-	if global := otel.GetTracerProvider(); global != provider && !p.isReplaced && !p.isWrapper(global) {
+	if global := otel.GetTracerProvider(); global != p.settings.Provider && !p.isReplaced && !p.isWrapper(global) {
 		p.isReplaced = true
 		p.Link.ReportUnfit("the global tracer provider is not the one that backtrail.Start made")
 	}
 }
 
-// isWrapper reports whether the provider leads to the plug-in's sampler, which drops the span that asks.
+// isWrapper reports whether the provider leads to the plug-in's, which drops the span that asks.
 func (p *Processor) isWrapper(provider trace.TracerProvider) bool {
 	asking := &probe{}
 	_, span := provider.Tracer(ScopeName).Start(context.WithValue(context.Background(), probeKey{p}, asking), probeName)
@@ -74,16 +74,24 @@ func (p *Processor) isWrapper(provider trace.TracerProvider) bool {
 	return asking.isAnswered
 }
 
+func (p *Processor) answersProbe(ctx context.Context) bool {
+	asking, isProbe := ctx.Value(probeKey{p}).(*probe)
+	if isProbe {
+		asking.isAnswered = true
+	}
+	return isProbe
+}
+
 func (p *Processor) lookAt(open *place) {
 	defer p.guard()
 	if sketch := open.abandoned(); sketch != nil {
-		p.OnEnd(sketch)
+		p.finish(open, sketch)
 	}
 	isInner := open.visit.origin.isSigned && !open.visit.origin.isDelivery
 	if open.isStream && !isInner {
 		p.lookForStall(open)
 	}
-	if open.request != open.key || isInner && open.looks <= innerLooks || open.isStream {
+	if open.request != open || isInner && open.looks <= innerLooks || open.isStream {
 		return
 	}
 	if status := cmp.Or(open.responseStatus.Load(), cmp.Or(open.outer, open).responseStatus.Load()); status != 0 {
@@ -113,7 +121,7 @@ func namingAttributes(request sdktrace.ReadOnlySpan) []attribute.KeyValue {
 
 func (p *Processor) addChild(parent trace.Span, name string, attributes ...attribute.KeyValue) {
 	ctx := trace.ContextWithSpan(context.Background(), parent)
-	_, child := p.Tracer.Start(ctx, name, trace.WithAttributes(attributes...))
+	_, child := p.StartSpan(ctx, name, trace.SpanKindInternal, attributes)
 	child.End()
 }
 

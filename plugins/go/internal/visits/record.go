@@ -1,0 +1,56 @@
+package visits
+
+import (
+	"slices"
+	"time"
+
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/sdk/instrumentation"
+	"go.opentelemetry.io/otel/sdk/resource"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/trace"
+)
+
+// record is a span's content. Once its span has ended it never changes, so the agent's outlet and the application's
+// processors read it with no lock and no copy.
+type record struct {
+	// ReadOnlySpan is nil. It gives the type the private method by which the SDK knows its spans.
+	sdktrace.ReadOnlySpan
+	tracer            *tracer
+	own, parent       trace.SpanContext
+	kind              trace.SpanKind
+	name              string
+	start, end        time.Time
+	status            sdktrace.Status
+	attributes        []attribute.KeyValue
+	dropped, children int32
+	// details is nil unless there are events or links.
+	details sdktrace.ReadOnlySpan
+}
+
+func (r *record) Name() string                     { return r.name }
+func (r *record) SpanContext() trace.SpanContext   { return r.own }
+func (r *record) Parent() trace.SpanContext        { return r.parent }
+func (r *record) SpanKind() trace.SpanKind         { return r.kind }
+func (r *record) StartTime() time.Time             { return r.start }
+func (r *record) EndTime() time.Time               { return r.end }
+func (r *record) Status() sdktrace.Status          { return r.status }
+func (r *record) Attributes() []attribute.KeyValue { return slices.Clip(r.attributes) }
+func (r *record) DroppedAttributes() int           { return int(r.dropped) }
+func (r *record) ChildSpanCount() int              { return int(r.children) }
+func (r *record) Resource() *resource.Resource     { return r.tracer.processor.settings.Resource }
+
+func (r *record) InstrumentationScope() instrumentation.Scope   { return r.tracer.scope }
+func (r *record) InstrumentationLibrary() instrumentation.Scope { return r.tracer.scope }
+
+func (r *record) Events() []sdktrace.Event { return detail(r, sdktrace.ReadOnlySpan.Events) }
+func (r *record) Links() []sdktrace.Link   { return detail(r, sdktrace.ReadOnlySpan.Links) }
+func (r *record) DroppedEvents() int       { return detail(r, sdktrace.ReadOnlySpan.DroppedEvents) }
+func (r *record) DroppedLinks() int        { return detail(r, sdktrace.ReadOnlySpan.DroppedLinks) }
+
+func detail[T any](r *record, read func(sdktrace.ReadOnlySpan) T) (none T) {
+	if r.details == nil {
+		return none
+	}
+	return read(r.details)
+}

@@ -1,0 +1,254 @@
+package visits
+
+import (
+	"fmt"
+	"reflect"
+	"runtime"
+	rt "runtime/trace"
+	"slices"
+	"sync"
+	"time"
+
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/codes"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/trace"
+	"go.opentelemetry.io/otel/trace/embedded"
+)
+
+// mostScanned is the number of attributes above which a span indexes their keys.
+const mostScanned = 128
+
+// Span behaves as the SDK's does. It keeps what every span has, and leaves events, links and the cutting of values to a
+// span of the SDK's that no processor sees.
+type Span struct {
+	embedded.Span
+	place *place
+
+	// mu guards the rest, apart from what no method changes.
+	mu sync.Mutex
+	record
+	hasEnded bool
+	// isShared says that someone may be reading the attributes, so none may be replaced where it lies.
+	isShared bool
+	index    map[attribute.Key]int
+	task     *rt.Task
+}
+
+var _ sdktrace.ReadWriteSpan = (*Span)(nil)
+
+// read calls a method of the record of a span that may be open.
+func read[T any](s *Span, method func(*record) T) T {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return method(&s.record)
+}
+
+func (s *Span) Name() string             { return read(s, (*record).Name) }
+func (s *Span) EndTime() time.Time       { return read(s, (*record).EndTime) }
+func (s *Span) Status() sdktrace.Status  { return read(s, (*record).Status) }
+func (s *Span) DroppedAttributes() int   { return read(s, (*record).DroppedAttributes) }
+func (s *Span) ChildSpanCount() int      { return read(s, (*record).ChildSpanCount) }
+func (s *Span) Events() []sdktrace.Event { return read(s, (*record).Events) }
+func (s *Span) Links() []sdktrace.Link   { return read(s, (*record).Links) }
+func (s *Span) DroppedEvents() int       { return read(s, (*record).DroppedEvents) }
+func (s *Span) DroppedLinks() int        { return read(s, (*record).DroppedLinks) }
+
+func (s *Span) TracerProvider() trace.TracerProvider { return s.tracer.processor.settings.Provider }
+
+func (s *Span) Attributes() []attribute.KeyValue {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isShared = true
+	return s.record.Attributes()
+}
+
+// sketch copies the record as it is now.
+func (s *Span) sketch() *record {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	copied := s.record
+	copied.attributes = slices.Clone(s.attributes)
+	return &copied
+}
+
+func (s *Span) IsRecording() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.hasEnded
+}
+
+func (s *Span) SetName(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.hasEnded {
+		s.name = name
+	}
+}
+
+func (s *Span) SetStatus(code codes.Code, description string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.hasEnded && code >= s.status.Code {
+		s.status = sdktrace.Status{Code: code, Description: either(code == codes.Error, description, "")}
+	}
+}
+
+func (s *Span) addChild() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.hasEnded {
+		s.children++
+	}
+}
+
+func (s *Span) SetAttributes(pairs ...attribute.KeyValue) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.hasEnded {
+		s.set(pairs)
+	}
+}
+
+// set needs the lock, as do all that follow unless they take it.
+func (s *Span) set(pairs []attribute.KeyValue) {
+	limits := &s.tracer.processor.settings.Limits
+	for i := range pairs {
+		pair := &pairs[i]
+		at := s.find(pair.Key)
+		if !pair.Valid() || at < 0 && len(s.attributes) == limits.AttributeCountLimit {
+			s.dropped++
+			continue
+		}
+		if at < 0 {
+			at, s.attributes = len(s.attributes), append(s.attributes, *pair)
+		} else {
+			if s.isShared {
+				s.attributes, s.isShared = slices.Clone(s.attributes), false
+			}
+			s.attributes[at] = *pair
+		}
+		if !isWithin(&pair.Value, limits.AttributeValueLengthLimit) {
+			s.attributes[at] = s.tracer.limited(*pair)
+		}
+	}
+}
+
+// isWithin reports whether the SDK would surely keep the value as it is.
+func isWithin(value *attribute.Value, lengthLimit int) bool {
+	switch value.Type() {
+	case attribute.STRING:
+		return lengthLimit < 0 || len(value.AsString()) <= lengthLimit
+	case attribute.STRINGSLICE, attribute.BYTESLICE:
+		return lengthLimit < 0
+	case attribute.BOOL, attribute.INT64, attribute.FLOAT64, attribute.BOOLSLICE, attribute.INT64SLICE, attribute.FLOAT64SLICE:
+		return true
+	}
+	return false
+}
+
+// find returns the attribute's position, or -1.
+func (s *Span) find(key attribute.Key) int {
+	if len(s.attributes) > mostScanned {
+		return s.lookUp(key)
+	}
+	for i := range s.attributes {
+		if s.attributes[i].Key == key {
+			return i
+		}
+	}
+	return -1
+}
+
+func (s *Span) lookUp(key attribute.Key) int {
+	if s.index == nil {
+		s.index = map[attribute.Key]int{}
+	}
+	for i := len(s.index); i < len(s.attributes); i++ {
+		s.index[s.attributes[i].Key] = i
+	}
+	if at, found := s.index[key]; found {
+		return at
+	}
+	return -1
+}
+
+// withDetails returns the span that keeps this one's events and links. It keeps nothing once this one has ended.
+func (s *Span) withDetails() trace.Span {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hasEnded {
+		return nonRecording
+	}
+	if s.details == nil {
+		s.details = s.tracer.stockSpan()
+	}
+	return s.details.(trace.Span)
+}
+
+func (s *Span) AddEvent(name string, options ...trace.EventOption) {
+	s.withDetails().AddEvent(name, options...)
+}
+
+func (s *Span) RecordError(err error, options ...trace.EventOption) {
+	if err != nil {
+		s.withDetails().RecordError(err, options...)
+	}
+}
+
+func (s *Span) AddLink(link trace.Link) { s.withDetails().AddLink(link) }
+
+// End records a panic that is passing, if it is itself the deferred function.
+func (s *Span) End(options ...trace.SpanEndOption) {
+	var config trace.SpanConfig
+	if len(options) > 0 {
+		config = trace.NewSpanEndConfig(options...)
+	}
+	if s.tracer.processor.settings.RecordsPanics {
+		if problem := recover(); problem != nil {
+			defer panic(problem)
+			s.addPanic(problem, config.StackTrace())
+		}
+	}
+	if !s.freeze(config.Timestamp()) {
+		return
+	}
+	if p := s.tracer.processor; !p.isShutDown.Load() {
+		for _, listener := range *p.listeners.Load() {
+			listener.OnEnd(&s.record)
+		}
+		p.finish(s.place.ifOpen(), &s.record)
+	}
+}
+
+// freeze reports whether the span was open.
+func (s *Span) freeze(at time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hasEnded {
+		return false
+	}
+	if at.IsZero() {
+		// The duration is by the monotonic clock.
+		at = s.start.Add(time.Since(s.start))
+	}
+	s.end, s.hasEnded = at, true
+	if s.details != nil {
+		s.details.(trace.Span).End()
+	}
+	if s.task != nil {
+		s.task.End()
+	}
+	return true
+}
+
+func (s *Span) addPanic(problem any, withStack bool) {
+	kind := reflect.TypeOf(problem)
+	name := either(kind.PkgPath()+kind.Name() == "", kind.String(), kind.PkgPath()+"."+kind.Name())
+	pairs := []attribute.KeyValue{attribute.String("exception.type", name), attribute.String("exception.message", fmt.Sprint(problem))}
+	if withStack {
+		stack := make([]byte, 2048)
+		pairs = append(pairs, attribute.String("exception.stacktrace", string(stack[:runtime.Stack(stack, false)])))
+	}
+	s.AddEvent("exception", trace.WithAttributes(pairs...))
+}
