@@ -13,6 +13,7 @@ import (
 	"go.opentelemetry.io/otel/sdk/resource"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"backtrail/internal/trail"
 )
@@ -80,27 +81,29 @@ func AppendNote(out []byte, id trace.TraceID, name string, stamp []byte) []byte 
 	return appendStamp(out, stamp)
 }
 
-// AppendSpan appends the span with this stamp in place of any other.
+// AppendSpan appends the span with these attributes and this stamp.
 //
 // A span that began before the agent was known has no stamp of its own, so the agent may also keep an exporter's copy.
 // Such a span keeps its whole trace state, since only equal copies count once.
-func AppendSpan(out []byte, span sdktrace.ReadOnlySpan, stamp []byte) []byte {
+func AppendSpan(out []byte, span sdktrace.ReadOnlySpan, attributes *Pairs, isSoleCopy bool, stamp []byte) []byte {
 	limit := len(out) + maxSpanLen
 	own, parent := span.SpanContext(), span.Parent()
-	attributes := span.Attributes()
-	isSoleCopy := slices.ContainsFunc(attributes, func(pair attribute.KeyValue) bool { return pair.Key == StampKey })
 	out = appendContext(out, own, isSoleCopy)
 	if id := parent.SpanID(); id.IsValid() {
 		out = appendBytes(out, 4, id[:])
 	}
 	out = appendNumber(appendBytes(out, 5, cut(span.Name())), 6, uint64(span.SpanKind()))
 	out = appendStamp(appendTime(appendTime(out, 7, span.StartTime()), 8, span.EndTime()), stamp)
-	out = appendList(out, 9, attributes, appendPair, span.DroppedAttributes(), limit)
-	out = appendList(out, 11, span.Events(), appendEvent, span.DroppedEvents(), limit)
-	addLink := func(out []byte, field uint64, link sdktrace.Link) []byte {
-		return appendLink(out, field, link, isSoleCopy)
+	out = attributes.write(out, span.DroppedAttributes(), limit)
+	if events, dropped := span.Events(), span.DroppedEvents(); len(events)+dropped > 0 {
+		out = appendList(out, 11, events, appendEvent, dropped, limit)
 	}
-	out = appendList(out, 13, span.Links(), addLink, span.DroppedLinks(), limit)
+	if links, dropped := span.Links(), span.DroppedLinks(); len(links)+dropped > 0 {
+		addLink := func(out []byte, field uint64, link sdktrace.Link) []byte {
+			return appendLink(out, field, link, isSoleCopy)
+		}
+		out = appendList(out, 13, links, addLink, dropped, limit)
+	}
 	return appendFlags(appendStatus(out, span.Status()), 16, own.TraceFlags(), parent.IsRemote())
 }
 
@@ -166,9 +169,9 @@ func appendFlags(out []byte, field uint64, flags trace.TraceFlags, isRemote bool
 }
 
 func appendStamp(out, stamp []byte) []byte {
-	out, pair := open(out, 9)
-	out, value := open(appendBytes(out, 1, StampKey), 2)
-	return finish(finish(appendBytes(out, 1, stamp), value), pair)
+	valueLen := 1 + protowire.SizeBytes(len(stamp))
+	out = appendLength(out, attributesField, 2+len(StampKey)+1+protowire.SizeBytes(valueLen))
+	return appendBytes(appendLength(appendBytes(out, 1, StampKey), 2, valueLen), 1, stamp)
 }
 
 func appendPair(out []byte, field uint64, pair attribute.KeyValue) []byte {

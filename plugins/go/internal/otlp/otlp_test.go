@@ -29,7 +29,11 @@ func (c *capture) UploadTraces(_ context.Context, spans []*pb.ResourceSpans) err
 // encoded returns the span as the plug-in writes it, less its stamp.
 func encoded(t *testing.T, span sdktrace.ReadOnlySpan) (*pb.TracesData, *pb.Span) {
 	source, data := NewSource(span.Resource(), span.InstrumentationScope()), &pb.TracesData{}
-	require.NoError(t, proto.Unmarshal(Request(map[*Source][][]byte{source: {AppendSpan(nil, span, []byte("stamp"))}}), data))
+	var pairs Pairs
+	for _, pair := range span.Attributes() {
+		pairs.Set(&pair, -1)
+	}
+	require.NoError(t, proto.Unmarshal(Request(map[*Source][][]byte{source: {AppendSpan(nil, span, &pairs, false, []byte("stamp"))}}), data))
 	only := data.ResourceSpans[0].ScopeSpans[0].Spans[0]
 	require.Equal(t, "stamp", only.Attributes[0].Value.GetStringValue())
 	only.Attributes = only.Attributes[1:]

@@ -14,7 +14,12 @@ func appendFixed(out []byte, field, number uint64) []byte {
 }
 
 func appendBytes[T ~string | []byte](out []byte, field uint64, content T) []byte {
-	return append(binary.AppendUvarint(binary.AppendUvarint(out, field<<3|2), uint64(len(content))), content...)
+	return append(appendLength(out, field, len(content)), content...)
+}
+
+// appendLength begins a field whose number is below 16.
+func appendLength(out []byte, field uint64, length int) []byte {
+	return binary.AppendUvarint(append(out, byte(field<<3|2)), uint64(length))
 }
 
 // open begins a nested message, with one byte for its length. It also returns where the content starts.

@@ -9,7 +9,6 @@ import (
 
 	"go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/propagation"
-	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/trail"
@@ -146,21 +145,10 @@ func (open *place) settleCalls(span *record) {
 	if kind != trace.SpanKindClient && kind != trace.SpanKindProducer || open.hasCalled && awaited == 0 {
 		return
 	}
-	var isRequest, isQuery bool
-	isAnswered := span.Status().Code != codes.Error
-	for _, pair := range span.Attributes() {
-		switch pair.Key {
-		case "http.request.method", "http.method":
-			isRequest = true
-		case "rpc.system", "rpc.system.name":
-			isRequest = isRequest || pair.Value.AsString() == "grpc"
-			isQuery = isQuery || pair.Value.AsString() == "aws-api"
-		case "http.response.status_code", "http.status_code":
-			isAnswered = true
-		case "db.system", "db.system.name":
-			isQuery = true
-		}
-	}
+	system := cmp.Or(span.text("rpc.system"), span.text("rpc.system.name"))
+	isRequest := system == "grpc" || span.attributes.Has("http.request.method") || span.attributes.Has("http.method")
+	isQuery := system == "aws-api" || span.attributes.Has("db.system") || span.attributes.Has("db.system.name")
+	isAnswered := span.status.Code != codes.Error || span.attributes.Has("http.response.status_code") || span.attributes.Has("http.status_code")
 	switch isMessage := kind == trace.SpanKindProducer; {
 	case isQuery && awaited != 0 && isAnswered:
 		// Neither a database nor AWS sends a trail, though an SQL commenter or otelaws makes each query a call.
@@ -170,23 +158,18 @@ func (open *place) settleCalls(span *record) {
 	}
 }
 
-func dialledBy(span sdktrace.ReadOnlySpan) string {
+func dialledBy(span readable) string {
 	// The address on a server's or a consumer's span is where its own work came in.
 	if span.SpanKind() == trace.SpanKindServer || span.SpanKind() == trace.SpanKindConsumer {
 		return ""
 	}
-	var address, port, usualPort string
-	for _, pair := range span.Attributes() {
-		switch pair.Key {
-		case "server.address", "net.peer.name":
-			address = pair.Value.AsString()
-		case "server.port", "net.peer.port":
-			port = pair.Value.String()
-		case "url.full", "http.url":
-			usualPort = either(strings.HasPrefix(pair.Value.AsString(), "https:"), "443", "80")
+	address, port := cmp.Or(span.text("server.address"), span.text("net.peer.name")), cmp.Or(span.text("server.port"), span.text("net.peer.port"))
+	if port == "" {
+		if url := cmp.Or(span.text("url.full"), span.text("http.url")); url != "" {
+			port = either(strings.HasPrefix(url, "https:"), "443", "80")
 		}
 	}
-	if port = cmp.Or(port, usualPort); address != "" && port != "" {
+	if address != "" && port != "" {
 		address = net.JoinHostPort(address, port)
 	}
 	return either(trail.IsWord(address, maxDialledLen), address, "")

@@ -78,10 +78,9 @@ func (r Request) EndEarly(cut Cut) {
 // that for the request's outcome and not for another request.
 func (p *Processor) addSequel(request *place, role string, status sdktrace.Status, facts []attribute.KeyValue) {
 	parent, now := request.span.SpanContext(), time.Now()
-	sequel := &record{
-		tracer: request.span.tracer, name: request.span.Name(), kind: trace.SpanKindInternal, start: now, end: now, status: status,
-		parent: parent, own: parent.WithSpanID(markedSpanID()), attributes: append(facts, request.span.Attributes()...),
-	}
+	sequel := request.span.with(facts...)
+	sequel.own, sequel.parent, sequel.kind = parent.WithSpanID(markedSpanID()), parent, trace.SpanKindInternal
+	sequel.start, sequel.end, sequel.status, sequel.details, sequel.dropped = now, now, status, nil, 0
 	v := p.lateVisit(parent, request.source, sequel.name, now)
 	v.records++
 	v.leave()

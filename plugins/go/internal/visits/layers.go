@@ -6,7 +6,6 @@ import (
 
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/propagation"
-	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/failure"
@@ -34,42 +33,33 @@ func (open *place) outerIn(family *ancestry) *place {
 		return nil
 	}
 	// A handler may route requests of its own, as for a batch, and survive their failures. A router may strip a prefix.
-	isHTTP := textOf(open.span, "http.request.method")+textOf(open.span, "http.method") != ""
-	isRPC := textOf(open.span, "rpc.system")+textOf(open.span, "rpc.system.name") != ""
-	if !isHTTP && !isRPC || !strings.HasSuffix(textOf(request.span, "url.path"), either(isHTTP, textOf(open.span, "url.path"), "/"+open.name)) {
+	isHTTP := open.span.text("http.request.method")+open.span.text("http.method") != ""
+	isRPC := open.span.text("rpc.system")+open.span.text("rpc.system.name") != ""
+	if !isHTTP && !isRPC || !strings.HasSuffix(request.span.text("url.path"), either(isHTTP, open.span.text("url.path"), "/"+open.name)) {
 		return nil
 	}
 	return request
 }
 
 // passName gives the plug-in's own span an inner one's route, and its name if that says more than the method.
-func (p *Processor) passName(inner sdktrace.ReadOnlySpan, outer *place) {
+func (p *Processor) passName(inner readable, outer *place) {
 	if outer.source != p.own {
 		return
 	}
 	if name := inner.Name(); strings.Contains(name, "/") {
 		outer.span.SetName(name)
 	}
-	if route := textOf(inner, "http.route"); route != "" {
+	if route := inner.text("http.route"); route != "" {
 		outer.span.SetAttributes(attribute.String("http.route", route))
 	}
 }
 
 // passOutcome fails the outer span along with an inner one, unless that is judged in a visit of its own.
 // The outer span sees for itself a 5xx that reaches the client, and a fallback may replace one.
-func (p *Processor) passOutcome(span sdktrace.ReadOnlySpan, inner *place) {
+func (p *Processor) passOutcome(span *record, inner *place) {
 	p.passName(span, inner.outer)
-	status := textOf(span, "http.response.status_code") + textOf(span, "http.status_code")
+	status := span.text("http.response.status_code") + span.text("http.status_code")
 	if inner.visit == inner.outer.visit && failure.HasFailed(span) && !strings.HasPrefix(status, "5") {
-		Request{p, inner.outer}.Fail(textOf(span, "error.type"), span.Status().Description)
+		Request{p, inner.outer}.Fail(span.text("error.type"), span.Status().Description)
 	}
-}
-
-func textOf(span sdktrace.ReadOnlySpan, key attribute.Key) string {
-	for _, pair := range span.Attributes() {
-		if pair.Key == key {
-			return pair.Value.String()
-		}
-	}
-	return ""
 }

@@ -31,6 +31,9 @@ type place struct {
 	source *otlp.Source
 	// request is the span itself or its nearest ancestor that takes a request, or nil.
 	request *place
+	// older and newer link the shard's places that are not yet in its index. The shard's lock guards them.
+	older, newer *place
+	isIndexed    bool
 	// isOpen says that the place is in the table.
 	isOpen atomic.Bool
 	// responseStatus is the HTTP status of a request whose client has been sent some of its response.
@@ -106,10 +109,40 @@ func (p *Processor) placeOf(span trace.Span) *place {
 // places has the open spans, in shards so that cores rarely share a lock.
 type places [16]shard
 
+// shard indexes its places only when someone searches it, which few spans live to see.
 type shard struct {
 	sync.Mutex
-	open map[spanKey]*place
-	_    [48]byte // The rest of a cache line.
+	newest *place
+	index  map[spanKey]*place
+	_      [40]byte // The rest of a cache line.
+}
+
+// indexed needs the lock.
+func (s *shard) indexed() map[spanKey]*place {
+	for s.newest != nil {
+		if s.index == nil {
+			s.index = map[spanKey]*place{}
+		}
+		moved := s.newest
+		s.remove(moved)
+		s.index[moved.key], moved.isIndexed = moved, true
+	}
+	return s.index
+}
+
+func (s *shard) remove(open *place) {
+	switch {
+	case open.isIndexed:
+		delete(s.index, open.key)
+	case open.newer != nil:
+		open.newer.older = open.older
+	default:
+		s.newest = open.older
+	}
+	if open.older != nil {
+		open.older.newer = open.newer
+	}
+	open.older, open.newer = nil, nil
 }
 
 func (table *places) lock(key spanKey) *shard {
@@ -118,13 +151,16 @@ func (table *places) lock(key spanKey) *shard {
 	return found
 }
 
-func (table *places) put(added *place) {
+// put adds a place. It takes the place of a stand-in, unless that is nil.
+func (table *places) put(added, standIn *place) {
 	s := table.lock(added.key)
 	defer s.Unlock()
-	if s.open == nil {
-		s.open = map[spanKey]*place{}
+	if standIn != nil {
+		s.remove(standIn)
 	}
-	s.open[added.key] = added
+	if added.older, s.newest = s.newest, added; added.older != nil {
+		added.older.newer = added
+	}
 	added.isOpen.Store(true)
 }
 
@@ -135,21 +171,24 @@ func (table *places) get(span trace.SpanContext) *place {
 	}
 	s := table.lock(keyOf(span))
 	defer s.Unlock()
-	return s.open[keyOf(span)]
+	return s.indexed()[keyOf(span)]
 }
 
 // take reports whether the place was open.
 func (table *places) take(ended *place) bool {
 	s := table.lock(ended.key)
 	defer s.Unlock()
-	delete(s.open, ended.key)
-	return ended.isOpen.Swap(false)
+	wasOpen := ended.isOpen.Swap(false)
+	if wasOpen {
+		s.remove(ended)
+	}
+	return wasOpen
 }
 
 func (table *places) all() (found []*place) {
 	for i := range table {
 		table[i].Lock()
-		found = slices.AppendSeq(found, maps.Values(table[i].open))
+		found = slices.AppendSeq(found, maps.Values(table[i].indexed()))
 		table[i].Unlock()
 	}
 	return found
@@ -158,7 +197,7 @@ func (table *places) all() (found []*place) {
 func (table *places) ofTrace(id trace.TraceID) (found []*place) {
 	s := table.lock(spanKey{trace: id})
 	defer s.Unlock()
-	for key, open := range s.open {
+	for key, open := range s.indexed() {
 		if key.trace == id {
 			found = append(found, open)
 		}

@@ -96,7 +96,6 @@ func (p *Processor) join(s *Span, family *ancestry, from *origin) {
 	added.key, added.span, added.name, added.role = keyOf(s.own), s, s.Name(), roleSpan
 	if standIn := family.standIn; standIn != nil && standIn.visit.origin.visit == from.visit {
 		if standIn.key == added.key && added.succeed(standIn) {
-			p.places.put(added)
 			return
 		}
 		above, aboveVisit = standIn, from.visit
@@ -123,7 +122,7 @@ func (p *Processor) join(s *Span, family *ancestry, from *origin) {
 			p.passName(s, added.outer)
 		}
 	}
-	p.places.put(added)
+	p.places.put(added, nil)
 }
 
 func (p *Processor) newVisit(id trace.TraceID, number uint64, from origin, source *otlp.Source) *visit {

@@ -114,18 +114,15 @@ func (r Request) ExpectDeath() {
 }
 
 // amended returns a copy with what the hooks have seen, and the application's span lacks.
-func (r record) amended(failure *sdktrace.Status, facts []attribute.KeyValue) *record {
+func (r *record) amended(failure *sdktrace.Status, facts []attribute.KeyValue) *record {
+	r = r.with(facts...)
 	if failure != nil && r.status.Code != codes.Error {
 		r.status = *failure
 	}
 	if failure == nil && r.details != nil {
 		r.details = withoutAbort{r.details}
 	}
-	r.attributes = slices.Clone(r.attributes)
-	for _, fact := range facts {
-		r.attributes = append(slices.DeleteFunc(r.attributes, func(pair attribute.KeyValue) bool { return pair.Key == fact.Key }), fact)
-	}
-	return &r
+	return r
 }
 
 // withoutAbort leaves out the abort by which a handler gives up a response that another side has cut off.

@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"runtime"
 	rt "runtime/trace"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,9 +14,6 @@ import (
 	"go.opentelemetry.io/otel/trace"
 	"go.opentelemetry.io/otel/trace/embedded"
 )
-
-// mostScanned is the number of attributes above which a span indexes their keys.
-const mostScanned = 128
 
 // Span behaves as the SDK's does. It keeps what every span has, and leaves events, links and the cutting of values to a
 // span of the SDK's that no processor sees.
@@ -29,10 +25,9 @@ type Span struct {
 	mu sync.Mutex
 	record
 	hasEnded bool
-	// isShared says that someone may be reading the attributes, so none may be replaced where it lies.
-	isShared bool
-	index    map[attribute.Key]int
 	task     *rt.Task
+	// room holds the attributes of most spans.
+	room [416]byte
 }
 
 var _ sdktrace.ReadWriteSpan = (*Span)(nil)
@@ -56,20 +51,15 @@ func (s *Span) DroppedLinks() int        { return read(s, (*record).DroppedLinks
 
 func (s *Span) TracerProvider() trace.TracerProvider { return s.tracer.processor.settings.Provider }
 
-func (s *Span) Attributes() []attribute.KeyValue {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.isShared = true
-	return s.record.Attributes()
+func (s *Span) Attributes() []attribute.KeyValue { return read(s, (*record).Attributes) }
+
+func (s *Span) text(key attribute.Key) string {
+	return read(s, func(r *record) string { return r.text(key) })
 }
 
-// sketch copies the record as it is now.
-func (s *Span) sketch() *record {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	copied := s.record
-	copied.attributes = slices.Clone(s.attributes)
-	return &copied
+// with copies the record as it is now.
+func (s *Span) with(pairs ...attribute.KeyValue) *record {
+	return read(s, func(r *record) *record { return r.with(pairs...) })
 }
 
 func (s *Span) IsRecording() bool {
@@ -110,26 +100,21 @@ func (s *Span) SetAttributes(pairs ...attribute.KeyValue) {
 	}
 }
 
-// set needs the lock, as do all that follow unless they take it.
+// set needs the lock.
 func (s *Span) set(pairs []attribute.KeyValue) {
 	limits := &s.tracer.processor.settings.Limits
+	most := limits.AttributeCountLimit
+	if s.isCopy && most > 0 {
+		most--
+	}
 	for i := range pairs {
 		pair := &pairs[i]
-		at := s.find(pair.Key)
-		if !pair.Valid() || at < 0 && len(s.attributes) == limits.AttributeCountLimit {
+		isValid := pair.Valid()
+		if isValid && !isWithin(&pair.Value, limits.AttributeValueLengthLimit) {
+			pair = new(s.tracer.limited(*pair))
+		}
+		if !isValid || !s.attributes.Set(pair, most) {
 			s.dropped++
-			continue
-		}
-		if at < 0 {
-			at, s.attributes = len(s.attributes), append(s.attributes, *pair)
-		} else {
-			if s.isShared {
-				s.attributes, s.isShared = slices.Clone(s.attributes), false
-			}
-			s.attributes[at] = *pair
-		}
-		if !isWithin(&pair.Value, limits.AttributeValueLengthLimit) {
-			s.attributes[at] = s.tracer.limited(*pair)
 		}
 	}
 }
@@ -145,32 +130,6 @@ func isWithin(value *attribute.Value, lengthLimit int) bool {
 		return true
 	}
 	return false
-}
-
-// find returns the attribute's position, or -1.
-func (s *Span) find(key attribute.Key) int {
-	if len(s.attributes) > mostScanned {
-		return s.lookUp(key)
-	}
-	for i := range s.attributes {
-		if s.attributes[i].Key == key {
-			return i
-		}
-	}
-	return -1
-}
-
-func (s *Span) lookUp(key attribute.Key) int {
-	if s.index == nil {
-		s.index = map[attribute.Key]int{}
-	}
-	for i := len(s.index); i < len(s.attributes); i++ {
-		s.index[s.attributes[i].Key] = i
-	}
-	if at, found := s.index[key]; found {
-		return at
-	}
-	return -1
 }
 
 // withDetails returns the span that keeps this one's events and links. It keeps nothing once this one has ended.
@@ -214,8 +173,11 @@ func (s *Span) End(options ...trace.SpanEndOption) {
 		return
 	}
 	if p := s.tracer.processor; !p.isShutDown.Load() {
-		for _, listener := range *p.listeners.Load() {
-			listener.OnEnd(&s.record)
+		if listeners := *p.listeners.Load(); len(listeners) > 0 {
+			ended := decoded{&s.record, sync.OnceValue(s.record.Attributes)}
+			for _, listener := range listeners {
+				listener.OnEnd(&ended)
+			}
 		}
 		p.finish(s.place.ifOpen(), &s.record)
 	}

@@ -78,18 +78,18 @@ func (a *ancestry) claim() (_ spanKey, isClaimed bool) {
 	return spanKey{}, false
 }
 
-// succeed gives the place all that the stand-in had. It fails if the request is over.
+// succeed gives the place all that the stand-in had. It fails if the request is over, or its stand-in has been recorded.
 func (open *place) succeed(standIn *place) bool {
 	b := standIn.boundary.Load()
 	standIn.visit.mu.Lock()
 	defer standIn.visit.mu.Unlock()
-	if b.isOver {
+	if b.isOver || !standIn.isOpen.Load() {
 		return false
 	}
 	open.visit, open.request, open.role, open.name = standIn.visit, open, standIn.role, standIn.name
 	open.responseStatus.Store(standIn.responseStatus.Load())
 	open.boundary.Store(b)
-	open.isOpen.Store(true)
+	standIn.visit.processor.places.put(open, standIn)
 	b.successor.Store(open)
 	return true
 }

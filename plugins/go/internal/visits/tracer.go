@@ -2,9 +2,11 @@ package visits
 
 import (
 	"context"
+	"reflect"
 	rt "runtime/trace"
 	"slices"
 	"time"
+	"unsafe"
 
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/sdk/instrumentation"
@@ -17,13 +19,15 @@ import (
 	"backtrail/internal/trail"
 )
 
-// spareAttributes is room for the stamp, and for what most spans are given as they end.
-const spareAttributes = 5
-
-// copyStamp tells the agent to ignore an exporter's copy of a span.
-var copyStamp = []attribute.KeyValue{attribute.String(otlp.StampKey, "copy")}
-
 var nonRecording trace.Span = noop.Span{}
+
+// attributesOption is the type of [trace.WithAttributes], or nil if that is no longer a plain list.
+var attributesOption = func() reflect.Type {
+	if found := reflect.TypeOf(trace.WithAttributes()); found.Kind() == reflect.Slice && found.Elem() == reflect.TypeFor[attribute.KeyValue]() {
+		return found
+	}
+	return nil
+}()
 
 type tracer struct {
 	embedded.Tracer
@@ -81,7 +85,10 @@ func (t *tracer) limited(pair attribute.KeyValue) attribute.KeyValue {
 	scratch := t.stockSpan()
 	defer scratch.End()
 	scratch.SetAttributes(pair)
-	return scratch.Attributes()[0]
+	if kept := scratch.Attributes(); len(kept) > 0 {
+		return kept[0]
+	}
+	return pair
 }
 
 // Start implements [trace.Tracer].
@@ -92,8 +99,32 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	if name == probeName && t.processor.answersProbe(ctx) {
 		return ctx, nonRecording
 	}
-	config := trace.NewSpanStartConfig(options...)
-	return t.start(ctx, name, config.SpanKind(), config.Attributes(), &config)
+	var config trace.SpanConfig
+	pairs, others := splitOptions(options, make([]trace.SpanStartOption, 0, 4))
+	if len(others) > 0 {
+		config = trace.NewSpanStartConfig(others...)
+	}
+	if pairs == nil {
+		pairs = config.Attributes()
+	}
+	return t.start(ctx, name, config.SpanKind(), pairs, &config)
+}
+
+// splitOptions takes the attributes out of their options, since the API's config would copy them.
+func splitOptions(options, others []trace.SpanStartOption) (pairs []attribute.KeyValue, _ []trace.SpanStartOption) {
+	for _, option := range options {
+		if reflect.TypeOf(option) != attributesOption {
+			others = append(others, option)
+			continue
+		}
+		list := reflect.ValueOf(option)
+		if given := unsafe.Slice((*attribute.KeyValue)(list.UnsafePointer()), list.Len()); pairs == nil {
+			pairs = given
+		} else {
+			pairs = append(pairs, given...)
+		}
+	}
+	return pairs, others
 }
 
 // StartSpan starts a span of the plug-in's own. It does not keep the attributes, so they may be on the stack.
@@ -140,10 +171,7 @@ func (t *tracer) start(ctx context.Context, name string, kind trace.SpanKind, pa
 	for _, link := range config.Links() {
 		s.AddLink(link)
 	}
-	s.attributes = make([]attribute.KeyValue, 0, len(pairs)+spareAttributes)
-	if p.Link.State().Delivers {
-		s.set(copyStamp)
-	}
+	s.attributes, s.isCopy = otlp.NewPairs(s.room[:]), p.Link.State().Delivers
 	s.set(decided.Attributes)
 	s.set(pairs)
 	if rt.IsEnabled() {

@@ -29,8 +29,7 @@ func (open *place) abandoned() *record {
 		return nil
 	}
 	if open.span != nil {
-		open.sketch, open.weakSpan, open.span = open.span.sketch(), weak.Make(open.span), nil
-		open.sketch.attributes = append(open.sketch.attributes, attribute.Bool("backtrail.unended", true))
+		open.sketch, open.weakSpan, open.span = open.span.with(attribute.Bool("backtrail.unended", true)), weak.Make(open.span), nil
 		open.sketch.end = open.sketch.start
 	}
 	if open.liveSpan() == nil {

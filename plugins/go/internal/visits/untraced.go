@@ -79,6 +79,6 @@ func asHTTPQuery(open *place) (isQuery bool, address string) {
 	if span.InstrumentationScope().Name == "elasticsearch-api" {
 		return true, ""
 	}
-	system := cmp.Or(textOf(span, "db.system.name"), textOf(span, "db.system"))
-	return slices.Contains(httpDatabases, system) || system != "" && textOf(span, "http.request.method") != "", dialledBy(span)
+	system := cmp.Or(span.text("db.system.name"), span.text("db.system"))
+	return slices.Contains(httpDatabases, system) || system != "" && span.text("http.request.method") != "", dialledBy(span)
 }

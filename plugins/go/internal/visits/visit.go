@@ -47,12 +47,13 @@ type visit struct {
 	served               string
 	// pending has the lines for the next stamp.
 	pending []byte
+	room    [176]byte
 }
 
 // begin opens the visit for one span or call.
 func (v *visit) begin(isEntry bool, start time.Time, parent uint64, inbound, operation string) {
 	v.open, v.isEntry = 1, isEntry
-	line := append(make([]byte, 0, 160), either(isEntry, "begin entry", "begin inner")...)
+	line := append(v.room[:0], either(isEntry, "begin entry", "begin inner")...)
 	line = appendNumber(line, uint64(max(start.UnixNano(), 0)), 10)
 	line = appendNumber(strconv.AppendUint(append(line, '/'), v.processor.bootMs(), 10), parent, 16)
 	operation = strings.ReplaceAll(operation[:min(len(operation), 255)], "\n", " ")
@@ -104,7 +105,7 @@ func (v *visit) write(role string, source *otlp.Source, span *record) {
 	if span == nil {
 		b.line = otlp.AppendNote(b.line[:agent.LinePrefixLen], v.id.Trace, "", b.stamp)
 	} else {
-		b.line = otlp.AppendSpan(b.line[:agent.LinePrefixLen], span, b.stamp)
+		b.line = otlp.AppendSpan(b.line[:agent.LinePrefixLen], span, &span.attributes, span.isCopy, b.stamp)
 	}
 	if line.Bytes = b.line; span != nil && (role == roleEntry || role == roleCancelled) {
 		line.Entry = span
