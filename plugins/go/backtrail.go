@@ -24,7 +24,7 @@ import (
 func Start(options ...sdktrace.TracerProviderOption) *Provider {
 	provider := newProvider(options)
 	otel.SetTracerProvider(provider)
-	otel.SetTextMapPropagator(propagation.NewCompositeTextMapPropagator(Propagator(), propagation.Baggage{}))
+	otel.SetTextMapPropagator(&visits.WithBaggage{})
 	hookNetHTTP(provider.processor)
 	provider.processor.Start()
 	return provider

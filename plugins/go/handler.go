@@ -1,13 +1,10 @@
 package backtrail
 
 import (
-	"context"
 	"net/http"
 
-	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/codes"
-	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/visits"
 )
@@ -36,12 +33,14 @@ func (t traced) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// The server's boundary watches the response. A middleware between the two may hide the route or a panic from it.
+	pattern := ""
 	if request.HasOwnSpan() {
-		nameRequest(request, r.Method, patternOf(t.next, r))
+		pattern = patternOf(t.next, r)
+		nameRequest(request, r.Method, pattern, "")
 	}
 	defer func() {
 		problem := recover()
-		if nameRequest(request, r.Method, r.Pattern); problem == nil {
+		if nameRequest(request, r.Method, r.Pattern, pattern); problem == nil {
 			return
 		}
 		if problem != http.ErrAbortHandler {
@@ -69,7 +68,8 @@ func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter
 	defer func() { outer.MultipartForm, outer.Pattern = s.inner.MultipartForm, s.inner.Pattern }()
 	if s.ownsSpan {
 		pattern := patternOf(next, outer)
-		s.inner = outer.WithContext(startRequest(processor, outer, pattern))
+		ctx, _ := processor.StartRequest(outer.Context(), outer.Header, requestName(outer.Method, pattern), make(attributes, 0, 12).server(outer))
+		s.inner = outer.WithContext(ctx)
 		if request, isTraced = processor.RequestOf(s.inner.Context()); !isTraced {
 			next.ServeHTTP(w, s.inner)
 			return
@@ -80,7 +80,7 @@ func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter
 		if handler, isOutermost := next.(traced); isBoundary && isOutermost {
 			// No middleware lies between the two, so Handler has nothing to add.
 			next, s.isKept, s.route = handler.next, request.Keep(), pattern
-			nameRequest(request, outer.Method, pattern)
+			nameRequest(request, outer.Method, pattern, "")
 		}
 	}
 	s.formerMark = request.MarkGoroutine()
@@ -112,8 +112,8 @@ func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter
 func (s *serving) end() {
 	s.hasEnded = true
 	if s.ownsSpan {
-		if (s.isKept || s.request.IsStandIn()) && s.inner.Pattern != s.route {
-			nameRequest(s.request, s.inner.Method, s.inner.Pattern)
+		if s.isKept || s.request.IsStandIn() {
+			nameRequest(s.request, s.inner.Method, s.inner.Pattern, s.route)
 		}
 		endRequest(s.request, &s.response)
 	}
@@ -135,22 +135,15 @@ func patternOf(next http.Handler, r *http.Request) string {
 	return r.Pattern
 }
 
-func nameRequest(request visits.Request, method, pattern string) {
-	if pattern != "" && request.HasOwnSpan() {
-		request.Span().SetName(requestName(method, pattern))
-		request.Span().SetAttributes(make(attributes, 0, 1).text("http.route", routeOf(pattern))...)
+// nameRequest also takes the pattern by which the request has been named before, if any.
+func nameRequest(request visits.Request, method, pattern, former string) {
+	if pattern == "" || !request.HasOwnSpan() {
+		return
 	}
-}
-
-func startRequest(processor *visits.Processor, r *http.Request, pattern string) context.Context {
-	ctx := r.Context()
-	if trace.SpanContextFromContext(ctx).IsValid() {
-		// The server runs inside a span of its own, which must not gather every request.
-		ctx = trace.ContextWithSpanContext(ctx, trace.SpanContext{})
+	if name, span := requestName(method, pattern), request.Span(); pattern != former || name != span.Name() {
+		span.SetName(name)
+		span.SetAttributes(make(attributes, 0, 1).text("http.route", routeOf(pattern))...)
 	}
-	ctx = otel.GetTextMapPropagator().Extract(ctx, &visits.Headers{Header: r.Header})
-	ctx, _ = processor.StartSpan(ctx, requestName(r.Method, pattern), trace.SpanKindServer, make(attributes, 0, 12).server(r))
-	return ctx
 }
 
 func endRequest(request visits.Request, response *response) {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/netip"
 	"os"
 	"slices"
 	"strconv"
@@ -289,10 +288,21 @@ func (r *response) copy(source io.Reader) (int64, error) {
 	return copied, err
 }
 
-// textOf is as the address's String, at half its cost.
+type namedAddress struct {
+	*net.TCPAddr
+	text string
+}
+
+// lastAddress is that of nearly every request, since few servers listen on more than one.
+var lastAddress atomic.Pointer[namedAddress]
+
 func textOf(address *net.TCPAddr) string {
-	given := address.AddrPort()
-	return netip.AddrPortFrom(given.Addr().Unmap(), given.Port()).String()
+	last := lastAddress.Load()
+	if last == nil || last.Port != address.Port || string(last.IP) != string(address.IP) || last.Zone != address.Zone {
+		last = &namedAddress{address, address.String()}
+		lastAddress.Store(last)
+	}
+	return last.text
 }
 
 func hasAny(header http.Header, names []string) bool {

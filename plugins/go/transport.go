@@ -74,11 +74,11 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 func (t transport) send(ctx context.Context, processor *visits.Processor, r *http.Request, header http.Header) (*http.Response, error) {
 	// Another base may send the request all the same, and tell no hook.
 	_, isStock := t.base.(*http.Transport)
-	tried := &attempts{Context: ctx, isStock: isStock}
+	tried := &attempts{}
 	if isStock {
-		r = r.WithContext(tried.watch(tried))
+		r = r.WithContext(tried.watch(ctx))
 	} else {
-		r = r.WithContext(tried)
+		r = r.WithContext(context.WithValue(ctx, attemptsKey{}, tried))
 	}
 	r.Header = header
 	wasOver := ctx.Err() != nil
@@ -100,19 +100,7 @@ func (t transport) send(ctx context.Context, processor *visits.Processor, r *htt
 type attemptsKey struct{}
 
 // attempts says whether a call may have left. A base may dial again after a connection that took the request has broken.
-type attempts struct {
-	context.Context
-	// isStock says that the call goes straight to net/http, and has its hook already.
-	isStock                 bool
-	isWatched, hasConnected atomic.Bool
-}
-
-func (a *attempts) Value(key any) any {
-	if _, isOwn := key.(attemptsKey); isOwn {
-		return a
-	}
-	return a.Context.Value(key)
-}
+type attempts struct{ isWatched, hasConnected atomic.Bool }
 
 // watch is for a request that goes straight to net/http. Further out, its hook could be chained for good into
 // a ClientTrace that the application shares among its requests.
@@ -122,7 +110,7 @@ func (a *attempts) watch(ctx context.Context) context.Context {
 }
 
 func watchAttempt(r *http.Request) *http.Request {
-	if tried, found := r.Context().Value(attemptsKey{}).(*attempts); found && !tried.isStock {
+	if tried, found := r.Context().Value(attemptsKey{}).(*attempts); found {
 		return r.WithContext(tried.watch(context.WithValue(r.Context(), attemptsKey{}, nil)))
 	}
 	return r

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -33,7 +34,6 @@ var inherited atomic.Uint64
 // file is one spool file.
 type file struct {
 	*os.File
-	numbers                  map[*otlp.Source]uint16
 	sources                  []*otlp.Source
 	sourcesEnd               int64
 	lines                    lines
@@ -53,7 +53,7 @@ func createFile(stem string, old *file) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{File: draft, numbers: map[*otlp.Source]uint16{}, sourcesEnd: sourcesAt, readOffset: linesAt}
+	f := &file{File: draft, sourcesEnd: sourcesAt, readOffset: linesAt}
 	// Writing the first page of slots now makes it work on a full file system too.
 	isWritten := f.Truncate(linesAt) == nil && f.put([]byte(magic), 0) && f.put([]byte{0}, slotsAt) && f.lines.start(draft)
 	for place := 0; old != nil && isWritten && place < len(old.sources); place++ {
@@ -108,8 +108,8 @@ func (f *file) word(offset int64) []byte {
 }
 
 func (f *file) numberOf(source *otlp.Source) (uint16, bool) {
-	if number, found := f.numbers[source]; found {
-		return number, true
+	if number := slices.Index(f.sources, source); number >= 0 {
+		return uint16(number), true
 	}
 	content := source.WithoutResource().ResourceSpans()
 	if len(f.sources) == 0 {
@@ -120,9 +120,8 @@ func (f *file) numberOf(source *otlp.Source) (uint16, bool) {
 	if end+4 >= slotsAt || !f.put(append(content, 0, 0, 0, 0), f.sourcesEnd+4) || !f.put(length, f.sourcesEnd) {
 		return 0, false
 	}
-	f.numbers[source] = uint16(len(f.sources))
 	f.sources, f.sourcesEnd = append(f.sources, source), end
-	return f.numbers[source], true
+	return uint16(len(f.sources) - 1), true
 }
 
 func (f *file) countDrop(isFailure bool) {

@@ -22,6 +22,14 @@ type slot struct {
 	state  byte
 }
 
+// mostYoung is how many visits are quicker to scan than to hash.
+const mostYoung = 16
+
+type youngVisit struct {
+	id    VisitID
+	state byte
+}
+
 // spool is an outlet that has each line in shared memory by the time Write returns.
 //
 // The agent knows a process by its spool's name. So a file that replaces another has the same name, and the open visits
@@ -33,6 +41,8 @@ type spool struct {
 	// Closing a listener would cut the agent's connection, so those whose paths were removed stay open.
 	listeners []*net.UnixListener
 	// Most visits end before the next maintain lists them in the file, and so cost no write.
+	// The newest few of those are in young, and the rest in unlisted.
+	young      []youngVisit
 	unlisted   map[VisitID]byte
 	listed     map[VisitID]slot
 	freedSlots []int64
@@ -73,12 +83,12 @@ func (s *spool) Write(line Line) {
 	switch {
 	case line.Ends:
 		s.unlist(line.Visit)
-	case line.Begins && len(s.unlisted)+len(s.listed) >= slotCount:
+	case line.Begins && len(s.young)+len(s.unlisted)+len(s.listed) >= slotCount:
 		s.slotless++
 	case line.Begins && line.IsUnanswered:
-		s.unlisted[line.Visit] = unansweredEntry
+		s.addYoung(youngVisit{line.Visit, unansweredEntry})
 	case line.Begins:
-		s.unlisted[line.Visit] = otherVisit
+		s.addYoung(youngVisit{line.Visit, otherVisit})
 	case line.Answers:
 		s.noteAnswer(line.Visit)
 	}
@@ -93,7 +103,22 @@ func (s *spool) countLoss() {
 	s.file.countDrop(false)
 }
 
+func (s *spool) addYoung(visit youngVisit) {
+	if len(s.young) == mostYoung {
+		s.indexYoung()
+	}
+	s.young = append(s.young, visit)
+}
+
+func (s *spool) indexYoung() {
+	for _, visit := range s.young {
+		s.unlisted[visit.id] = visit.state
+	}
+	s.young = s.young[:0]
+}
+
 func (s *spool) noteAnswer(visit VisitID) {
+	s.indexYoung()
 	if own, found := s.listed[visit]; found {
 		s.listed[visit] = slot{own.number, otherVisit}
 		s.writeSlot(s.listed[visit], visit)
@@ -103,6 +128,12 @@ func (s *spool) noteAnswer(visit VisitID) {
 }
 
 func (s *spool) unlist(visit VisitID) {
+	for i, last := 0, len(s.young)-1; i <= last; i++ {
+		if s.young[i].id == visit {
+			s.young[i], s.young = s.young[last], s.young[:last]
+			return
+		}
+	}
 	if _, found := s.unlisted[visit]; found {
 		delete(s.unlisted, visit)
 	} else if own, found := s.listed[visit]; found {
@@ -115,6 +146,7 @@ func (s *spool) unlist(visit VisitID) {
 }
 
 func (s *spool) listVisits() {
+	s.indexYoung()
 	for visit, state := range s.unlisted {
 		own := slot{int64(len(s.listed)), state}
 		if last := len(s.freedSlots) - 1; last >= 0 {

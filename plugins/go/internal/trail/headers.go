@@ -12,6 +12,7 @@ import (
 const (
 	maxParentLines = 4
 	maxMembers     = 32
+	maxValueLen    = 256
 	maxStateLen    = 512
 	longMember     = 128
 )
@@ -77,6 +78,9 @@ func Names(traceparent string, span trace.SpanID) bool {
 
 // parseState leaves out each member that is malformed, repeats a key or finds no room.
 func parseState(header string) trace.TraceState {
+	if value, isFirst := strings.CutPrefix(header, Member+"="); isFirst && len(value) <= maxValueLen && ParseDown(value).Text != "" {
+		return WithMember(trace.TraceState{}, value)
+	}
 	state, err := trace.ParseTraceState(header)
 	if err == nil {
 		return state
@@ -94,7 +98,10 @@ func parseState(header string) trace.TraceState {
 
 // WriteState returns a tracestate header with the trail, and as many other vendors' members as W3C allows.
 func WriteState(trail string, inbound trace.TraceState) string {
-	members := append(make([]string, 0, 4), Member+"="+trail)
+	if inbound.Len() == 1 && inbound.Get(Member) != "" {
+		return Member + "=" + trail
+	}
+	members := []string{Member + "=" + trail}
 	length := len(members[0])
 	inbound.Walk(func(key, value string) bool {
 		if key != Member {

@@ -39,7 +39,9 @@ func readingIn(ctx context.Context) *reading {
 
 // ancestry is what a context says of a span that starts in it.
 type ancestry struct {
-	parent trace.SpanContext
+	ctx context.Context
+	// given is the context's span. So is parent, but that is not remote if it is this process's own.
+	given, parent trace.SpanContext
 	// origin and open are the parent's. The second is nil once the parent has ended.
 	origin origin
 	open   *place
@@ -49,7 +51,8 @@ type ancestry struct {
 }
 
 func (p *Processor) ancestryOf(ctx context.Context, above trace.Span, kind trace.SpanKind) (a ancestry) {
-	a.parent, a.read = above.SpanContext(), &noReading
+	a.ctx, a.given, a.read = ctx, above.SpanContext(), &noReading
+	a.parent = a.given
 	if a.origin, a.open = p.originOf(above), p.placeOf(above); a.origin.visit != 0 && kind != trace.SpanKindServer {
 		return a
 	}

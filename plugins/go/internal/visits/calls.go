@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"go.opentelemetry.io/otel/baggage"
 	"go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
@@ -19,6 +20,26 @@ const maxDialledLen = 255
 // Propagator is W3C Trace Context with trails. Each Inject is a call.
 type Propagator struct {
 	propagation.TraceContext
+}
+
+// WithBaggage is the global propagator that the plug-in sets.
+type WithBaggage struct{}
+
+// Extract implements [propagation.TextMapPropagator].
+func (*WithBaggage) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {
+	return propagation.Baggage{}.Extract(Propagator{}.Extract(ctx, carrier), carrier)
+}
+
+// Inject implements [propagation.TextMapPropagator].
+func (*WithBaggage) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
+	if (Propagator{}).Inject(ctx, carrier); baggage.FromContext(ctx).Len() > 0 {
+		propagation.Baggage{}.Inject(ctx, carrier)
+	}
+}
+
+// Fields implements [propagation.TextMapPropagator].
+func (*WithBaggage) Fields() []string {
+	return append(Propagator{}.Fields(), propagation.Baggage{}.Fields()...)
 }
 
 // Extract implements [propagation.TextMapPropagator].

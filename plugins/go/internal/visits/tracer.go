@@ -2,12 +2,15 @@ package visits
 
 import (
 	"context"
+	"net/http"
 	"reflect"
 	rt "runtime/trace"
 	"slices"
+	"strings"
 	"time"
 	"unsafe"
 
+	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/sdk/instrumentation"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
@@ -132,21 +135,41 @@ func (p *Processor) StartSpan(ctx context.Context, name string, kind trace.SpanK
 	return p.ownTracer.start(ctx, name, kind, pairs, &trace.SpanConfig{})
 }
 
+// StartRequest starts the plug-in's own span for an HTTP request, under the parent that its headers name.
+func (p *Processor) StartRequest(ctx context.Context, header http.Header, name string, pairs []attribute.KeyValue) (context.Context, *Span) {
+	if trace.SpanContextFromContext(ctx).IsValid() {
+		// The server runs inside a span of its own, which must not gather every request.
+		ctx = trace.ContextWithSpanContext(ctx, trace.SpanContext{})
+	}
+	global := otel.GetTextMapPropagator()
+	isSeen := p.settings.Sampler != nil || p.settings.IDs != nil || len(*p.listeners.Load()) > 0
+	if _, isUsual := global.(*WithBaggage); !isUsual || isSeen || header["Baggage"] != nil || p.isShutDown.Load() {
+		return p.StartSpan(global.Extract(ctx, &Headers{Header: header}), name, trace.SpanKindServer, pairs)
+	}
+	// No code of the application's would see a context with the remote parent, so none is made.
+	parent := trail.Read(strings.Join(header["Traceparent"], ","), strings.Join(header["Tracestate"], ","), p.Link.State().Key)
+	return p.ownTracer.startIn(ctx, &ancestry{ctx: ctx, given: parent, parent: parent, read: &noReading}, name, trace.SpanKindServer, pairs, &trace.SpanConfig{})
+}
+
 func (t *tracer) start(ctx context.Context, name string, kind trace.SpanKind, pairs []attribute.KeyValue, config *trace.SpanConfig) (context.Context, *Span) {
-	p, above, under := t.processor, trace.SpanFromContext(ctx), ctx
+	above, under := trace.SpanFromContext(ctx), ctx
 	if parent, isOwn := above.(*Span); isOwn {
 		parent.addChild()
 	}
 	if config.NewRoot() {
 		above, under = nonRecording, trace.ContextWithSpanContext(ctx, trace.SpanContext{})
 	}
-	s := &Span{place: &place{source: t.source}}
-	s.tracer, s.parent, s.name, s.kind = t, above.SpanContext(), name, trace.ValidateSpanKind(kind)
-	family := p.ancestryOf(under, above, s.kind)
+	family := t.processor.ancestryOf(under, above, kind)
+	return t.startIn(ctx, &family, name, kind, pairs, config)
+}
+
+func (t *tracer) startIn(ctx context.Context, family *ancestry, name string, kind trace.SpanKind, pairs []attribute.KeyValue, config *trace.SpanConfig) (context.Context, *Span) {
+	p, s := t.processor, &Span{place: &place{source: t.source}}
+	s.tracer, s.parent, s.name, s.kind = t, family.given, name, trace.ValidateSpanKind(kind)
 	key, isSuccessor := family.claim()
 	if !isSuccessor {
 		if key = (spanKey{s.parent.TraceID(), markedSpanID()}); !key.trace.IsValid() {
-			key.trace = p.newTraceID(under)
+			key.trace = p.newTraceID(family.ctx)
 		}
 	}
 
@@ -154,13 +177,12 @@ func (t *tracer) start(ctx context.Context, name string, kind trace.SpanKind, pa
 	decided := sdktrace.SamplingResult{Decision: sdktrace.RecordAndSample, Tracestate: s.parent.TraceState()}
 	if p.settings.Sampler != nil {
 		decided = p.settings.Sampler.ShouldSample(sdktrace.SamplingParameters{
-			ParentContext: under, TraceID: key.trace, Name: name, Kind: kind, Attributes: slices.Clone(pairs), Links: config.Links(),
+			ParentContext: family.ctx, TraceID: key.trace, Name: name, Kind: kind, Attributes: slices.Clone(pairs), Links: config.Links(),
 		})
 	}
-	from, member := p.originFor(&family, key.trace, s.kind, pairs)
+	from, member := p.originFor(family, key.trace, s.kind, pairs)
 	if decided.Tracestate.Get(trail.Member) != member {
-		// An origin is always a valid member.
-		decided.Tracestate, _ = decided.Tracestate.Insert(trail.Member, member)
+		decided.Tracestate = trail.WithMember(decided.Tracestate, member)
 	}
 	flags := s.parent.TraceFlags().WithSampled(decided.Decision == sdktrace.RecordAndSample)
 	s.own = trace.NewSpanContext(trace.SpanContextConfig{TraceID: key.trace, SpanID: key.span, TraceFlags: flags, TraceState: decided.Tracestate})
@@ -181,7 +203,7 @@ func (t *tracer) start(ctx context.Context, name string, kind trace.SpanKind, pa
 		for _, listener := range *p.listeners.Load() {
 			listener.OnStart(ctx, s)
 		}
-		p.join(s, &family, &from)
+		p.join(s, family, &from)
 	}
 	return trace.ContextWithSpan(ctx, s), s
 }
