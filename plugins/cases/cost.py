@@ -15,12 +15,14 @@ import json
 import os
 import random
 import secrets
+import shutil
 import socket
 import statistics
 import tempfile
 import time
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
+from itertools import cycle, islice
 from pathlib import Path
 
 from bench import VARIANTS, cpu_seconds, mean
@@ -29,7 +31,7 @@ from services import COMMANDS, Service
 
 GAP_SECONDS = 0.002
 #: With the server's and the client's, these make ten spans.
-TURN = ("price", "price", "price/price")
+SPANS = ("price", "price", "price/price")
 WARM_UP_TURNS = 300
 
 
@@ -43,8 +45,8 @@ class Caller:
         agent = json.loads(get(f"{callee.agent['otlp_http']}/api/v1/crumb").body)
         self._crumb, self._key = agent["crumb"], bytes.fromhex(agent["trail_key"])
 
-    def take_turn(self, gap_seconds: float) -> None:
-        for spans in TURN:
+    def take_turn(self, gap_seconds: float, requests: int = len(SPANS)) -> None:
+        for spans in islice(cycle(SPANS), requests):
             trace, span = secrets.token_bytes(16), f"b7ac{secrets.token_hex(6)}"
             signature = base64.urlsafe_b64encode(hashlib.sha256(self._key + trace).digest()[:6]).decode()
             self._connection.sendall(
@@ -61,13 +63,13 @@ class Caller:
         for _ in range(turns):
             self.take_turn(0)
         after = get(f"{self.service}/allocations").body.split()
-        return [(int(last) - int(first)) / (turns * len(TURN)) for first, last in zip(before, after, strict=True)]
+        return [(int(last) - int(first)) / (turns * len(SPANS)) for first, last in zip(before, after, strict=True)]
 
     def reading(self) -> tuple[float, float]:
         return cpu_seconds(self.service.process.pid), time.monotonic()
 
 
-def costs(callers: dict[str, Caller], rounds: int) -> tuple[dict[str, list[float]], dict[str, float]]:
+def costs(callers: dict[str, Caller], rounds: int, turn: int) -> tuple[dict[str, list[float]], dict[str, float]]:
     """Each turn's µs for a request, and each process's share of a core when it is idle."""
     first = {name: caller.reading() for name, caller in callers.items()}
     time.sleep(3)
@@ -76,10 +78,10 @@ def costs(callers: dict[str, Caller], rounds: int) -> tuple[dict[str, list[float
     found: dict[str, list[float]] = {name: [] for name in callers}
     for _ in range(rounds):
         for name in random.sample(list(callers), len(callers)):
-            callers[name].take_turn(GAP_SECONDS)
+            callers[name].take_turn(GAP_SECONDS, turn)
             # A collection that ends between two turns counts towards the second.
             (cpu, at), last[name] = last[name], callers[name].reading()
-            found[name].append((last[name][0] - cpu - idle[name] * (last[name][1] - at)) * 1e6 / len(TURN))
+            found[name].append((last[name][0] - cpu - idle[name] * (last[name][1] - at)) * 1e6 / turn)
     return found, idle
 
 
@@ -93,14 +95,16 @@ def run(stack: ExitStack, given: argparse.Namespace) -> None:
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
     fleet = stack.enter_context(closing(Fleet(folder, 2)))
     callee = stack.enter_context(closing(Service(fleet, 0, "callee", COMMANDS["go"])))
-    callers = {}
+    callers, copies = {}, Path(stack.enter_context(tempfile.TemporaryDirectory()))
     for name, command in commands.items():
-        pinned = ["taskset", "-c", str(service_core), *command]
+        # Processes that shared a program's pages would keep its code in the core's caches for each other.
+        *settings, program = command
+        pinned = ["taskset", "-c", str(service_core), *settings, shutil.copy(program, copies / name)]
         callers[name] = Caller(stack.enter_context(closing(Service(fleet, 1, name, pinned))), callee)
         for _ in range(WARM_UP_TURNS):
             callers[name].take_turn(0)
     counts = {name: caller.allocations() for name, caller in callers.items()}
-    found, idle = costs(callers, given.rounds)
+    found, idle = costs(callers, given.rounds, given.turn)
     base, (base_count, base_bytes) = found.pop("untraced"), counts["untraced"]
     print(f"untraced: {statistics.fmean(base):.0f} µs, {base_count:.0f} allocations, {base_bytes:.0f} bytes")
     for name, turns in found.items():
@@ -114,5 +118,6 @@ if __name__ == "__main__":
     parser.add_argument("--beside", nargs="*", type=Path, default=[], help="other builds of the service")
     parser.add_argument("--without", nargs="*", default=[], help="variants to leave out")
     parser.add_argument("--rounds", type=int, default=1000, help="of one turn for each variant")
+    parser.add_argument("--turn", type=int, default=3, help="requests, by threes. Longer turns keep the caches warmer")
     with ExitStack() as closers:
         run(closers, parser.parse_args())

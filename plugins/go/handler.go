@@ -62,15 +62,19 @@ type serving struct {
 }
 
 func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter, outer *http.Request, isBoundary bool) {
-	request, isTraced := processor.RequestOf(outer.Context())
-	s := &serving{inner: outer, isBoundary: isBoundary, isKept: !isBoundary, ownsSpan: isBoundary || !isTraced}
+	var request visits.Request
+	var isTraced bool
+	if !isBoundary {
+		request, isTraced = processor.RequestOf(outer.Context())
+	}
+	s := &serving{inner: outer, isBoundary: isBoundary, isKept: !isBoundary, ownsSpan: !isTraced}
 	// The server removes a form's temporary files, and an outer middleware may read the pattern.
 	defer func() { outer.MultipartForm, outer.Pattern = s.inner.MultipartForm, s.inner.Pattern }()
 	if s.ownsSpan {
 		pattern := patternOf(next, outer)
-		ctx, _ := processor.StartRequest(outer.Context(), outer.Header, requestName(outer.Method, pattern), make(attributes, 0, 12).server(outer))
+		ctx, span := processor.StartRequest(outer.Context(), outer.Header, requestName(outer.Method, pattern), make(attributes, 0, 12).server(outer))
 		s.inner = outer.WithContext(ctx)
-		if request, isTraced = processor.RequestOf(s.inner.Context()); !isTraced {
+		if request, isTraced = span.Request(); !isTraced {
 			next.ServeHTTP(w, s.inner)
 			return
 		}

@@ -26,8 +26,17 @@ type Pairs struct {
 	index map[attribute.Key]attribute.Value
 }
 
-// NewPairs returns an empty list that begins in this memory.
-func NewPairs(room []byte) Pairs { return Pairs{encoded: room[:0]} }
+// PairsFor returns an empty list with room for these pairs, and for the few that most spans are given as they end.
+func PairsFor(first []attribute.KeyValue) Pairs {
+	room := 96
+	for i := range first {
+		room += 10 + len(first[i].Key)
+		if first[i].Value.Type() == attribute.STRING {
+			room += len(first[i].Value.AsString())
+		}
+	}
+	return Pairs{encoded: make([]byte, 0, min(room, 4096))}
+}
 
 // Clone returns a list that shares nothing with this one.
 func (p *Pairs) Clone() Pairs {

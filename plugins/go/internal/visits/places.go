@@ -31,44 +31,43 @@ type place struct {
 	source *otlp.Source
 	// request is the span itself or its nearest ancestor that takes a request, or nil.
 	request *place
-	// older and newer link the shard's places that are not yet in its index. The shard's lock guards them.
-	older, newer *place
-	isIndexed    bool
-	// isOpen says that the place is in the table.
-	isOpen atomic.Bool
-	// responseStatus is the HTTP status of a request whose client has been sent some of its response.
-	responseStatus atomic.Int32
 	// outer is the span that a middleware further out has made for the same request, or nil.
 	outer *place
 	// boundary is nil unless the request began at its server's boundary.
 	boundary atomic.Pointer[boundary]
+	// responseStatus is the HTTP status of a request whose client has been sent some of its response.
+	responseStatus atomic.Int32
 	// writes counts the response's writes. It is zero unless the response owes bytes of its Content-Length.
 	writes atomic.Uint32
+	// isOpen says that the place is in the table.
+	isOpen atomic.Bool
+
+	// The shard's lock guards these. They link the places that are not yet in its index.
+	isIndexed    bool
+	older, newer *place
 
 	// The visit's lock guards these.
 	role string
 	// awaited is the number of the span's last call, until that is answered.
-	awaited   uint32
-	hasCalled bool
-	dialled   string
+	awaited                      uint32
+	hasCalled, isCut, isRecorded bool
+	dialled                      string
 	// failure replaces a status that does not show it.
 	failure *sdktrace.Status
 	// facts are attributes that only Backtrail's record of the span has.
-	facts             []attribute.KeyValue
-	isCut, isRecorded bool
+	facts []attribute.KeyValue
 	// span gives way to weakSpan and sketch once it has been open for long.
 	span     *Span
 	weakSpan weak.Pointer[Span]
 	sketch   *record
 
 	// Only the watcher uses these, once the place is in the table.
-	name     string
-	looks    int
-	isStream bool
+	name  string
+	looks int32
 	// seenWrites has not changed for stillLooks.
-	seenWrites uint32
-	stillLooks int
-	hasStalled bool
+	seenWrites           uint32
+	stillLooks           int32
+	isStream, hasStalled bool
 }
 
 // current is the place of the span that now stands for this one.

@@ -37,6 +37,12 @@ func (p *Processor) RequestOf(ctx context.Context) (_ Request, found bool) {
 	return Request{p, request}, request != nil
 }
 
+// Request returns the open request that the span lies in.
+func (s *Span) Request() (_ Request, found bool) {
+	request := s.place.ifOpen().openRequest()
+	return Request{s.tracer.processor, request}, request != nil
+}
+
 func (p *Processor) isInRequest(span trace.SpanContext) bool {
 	return p.places.get(span).openRequest() != nil
 }

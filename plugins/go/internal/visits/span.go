@@ -26,8 +26,6 @@ type Span struct {
 	record
 	hasEnded bool
 	task     *rt.Task
-	// room holds the attributes of most spans.
-	room [416]byte
 }
 
 var _ sdktrace.ReadWriteSpan = (*Span)(nil)

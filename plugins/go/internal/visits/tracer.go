@@ -193,7 +193,7 @@ func (t *tracer) startIn(ctx context.Context, family *ancestry, name string, kin
 	for _, link := range config.Links() {
 		s.AddLink(link)
 	}
-	s.attributes, s.isCopy = otlp.NewPairs(s.room[:]), p.Link.State().Delivers
+	s.attributes, s.isCopy = otlp.PairsFor(pairs), p.Link.State().Delivers
 	s.set(decided.Attributes)
 	s.set(pairs)
 	if rt.IsEnabled() {

@@ -47,7 +47,8 @@ type visit struct {
 	served               string
 	// pending has the lines for the next stamp.
 	pending []byte
-	room    [176]byte
+	// room holds the usual pending lines.
+	room [136]byte
 }
 
 // begin opens the visit for one span or call.

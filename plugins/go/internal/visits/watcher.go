@@ -16,7 +16,7 @@ import (
 )
 
 // youngLooks is about a second. The watcher leaves younger spans alone, so that an ordinary request costs it nothing.
-const youngLooks = int(time.Second / agent.Interval)
+const youngLooks = int32(time.Second / agent.Interval)
 
 // innerLooks is when an inner request is marked too, since it may be a queue's delivery. Few last this long.
 const innerLooks = 5 * youngLooks
