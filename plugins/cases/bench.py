@@ -2,7 +2,8 @@
 
 Each request comes from a Rust service with a signed trail, computes, and calls that service back. Requests arrive at
 random and keep the service's one core half busy. The variants take turns in shuffled order, each with the same arrivals
-in a round. The control is a second untraced service. It needs four cores, and release programs:
+in a round. The control is a second untraced service. A third computes for longer, so a run that does not show that
+known cost cannot show tracing's. It needs four cores to itself, and release programs:
 
     cargo build --release --bin backtrail --example cases && bash .ci/plugins build
     BACKTRAIL_PROGRAMS=target/release python3 plugins/cases/bench.py go
@@ -54,6 +55,8 @@ VARIANTS: dict[str, dict[str, Sequence[str | Path]]] = {
 @dataclass
 class Variant:
     service: Service
+    #: How long it computes.
+    rounds: int
     cpu_us: list[float] = field(default_factory=list)
     agent_us: list[float] = field(default_factory=list)
     p99: list[float] = field(default_factory=list)
@@ -79,9 +82,11 @@ class Load:
         host, port = str(entry).split(":")
         self.entry, self._address = str(entry), (host, int(port))
         self._idle: list[socket.socket] = []
+        #: A step that each request takes after it has computed.
+        self.step = ""
 
     def run(self, service: Service, rounds: int, arrivals: Sequence[float], most_open: int = 64) -> list[float]:
-        path = f"/call/{service}/compute/{rounds}/call/{self.entry}/ok"
+        path = f"/call/{service}/compute/{rounds}{self.step}/call/{self.entry}/ok"
         request = f"GET {path} HTTP/1.1\r\nHost: entry\r\n\r\n".encode()
         start = time.perf_counter()
         due = deque(start + arrival for arrival in arrivals)
@@ -107,12 +112,12 @@ class Load:
         return (cpu_seconds(service.process.pid) - before) / requests
 
 
-def measure(load: Load, variant: Variant, rounds: int, arrivals: list[float]) -> None:
+def measure(load: Load, variant: Variant, arrivals: list[float]) -> None:
     """Only this service runs, so that another's exporter or garbage collector is charged to that one."""
     pids = variant.service.process.pid, variant.service.agent["pid"]
     before = [cpu_seconds(pid) for pid in pids]
     variant.service.process.send_signal(signal.SIGCONT)
-    latencies = sorted(load.run(variant.service, rounds, arrivals))
+    latencies = sorted(load.run(variant.service, variant.rounds, arrivals))
     variant.service.process.send_signal(signal.SIGSTOP)
     for costs, pid, earlier in zip((variant.cpu_us, variant.agent_us), pids, before, strict=True):
         costs.append((cpu_seconds(pid) - earlier) * 1e6 / len(arrivals))
@@ -146,9 +151,12 @@ def report(variants: dict[str, Variant]) -> None:
 def run(stack: ExitStack, given: argparse.Namespace) -> None:
     language, handler_seconds = given.language, given.handler_us / 1e6
     rate = given.rate or 0.5 / handler_seconds
-    service_core, entry_core, load_core, *others = sorted(os.sched_getaffinity(0))
+    cores = sorted(os.sched_getaffinity(0))
+    # With fewer than four, all but the service share the last.
+    service_core, entry_core, load_core, *others = cores + cores[-1:] * (4 - len(cores))
     os.sched_setaffinity(0, others)
-    commands = {"control": VARIANTS[language]["untraced"], **VARIANTS[language]}
+    known = f"{given.known_us} µs more"
+    commands = {**dict.fromkeys(("control", known), VARIANTS[language]["untraced"]), **VARIANTS[language]}
     commands = {name: command for name, command in commands.items() if name not in given.without}
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     fleet = stack.enter_context(closing(Fleet(folder, len(commands) + 1)))
@@ -165,20 +173,22 @@ def run(stack: ExitStack, given: argparse.Namespace) -> None:
 
     load = Load(start(len(commands), "entry", COMMANDS["rust"], entry_core))
     os.sched_setaffinity(0, {load_core})
-    variants, rounds = {}, 0
+    variants, rounds, known_rounds = {}, 0, 0
     for host, (name, command) in enumerate(commands.items()):
         service = start(host, name, command, service_core)
         load.run(service, 1000, [0] * given.warm_up, most_open=16)
         least, more = load.cost(service, 1000, 2000), load.cost(service, 1_001_000, 300)
         rounds = rounds or max(round((handler_seconds - least) / (more - least) * 1e6), 1)
+        known_rounds = known_rounds or round(given.known_us / (more - least))
         service.process.send_signal(signal.SIGSTOP)
-        variants[name] = Variant(service)
+        variants[name] = Variant(service, rounds + known_rounds * (name == known))
+    load.step = f"/wait/{given.wait_ms}" if given.wait_ms else ""
     for _ in range(WARM_UP_ROUNDS + given.rounds):
         # The first request waits for whatever the service has put off while it was stopped.
         arrivals = list(accumulate((random.expovariate(rate) for _ in range(249)), initial=0.05))
         for variant in random.sample(list(variants.values()), len(variants)):
-            measure(load, variant, rounds, arrivals)
-    traced = variants["plug-in"].service
+            measure(load, variant, arrivals)
+    load.step, traced = "", variants["plug-in"].service
     traced.process.send_signal(signal.SIGCONT)
     trace = fleet.first(get(f"{load.entry}/call/{traced}/call/{load.entry}/fail"))
     # The stock service's host cannot vouch for any trace.
@@ -195,9 +205,13 @@ if __name__ == "__main__":
     parser.add_argument("language", choices=VARIANTS)
     parser.add_argument("--handler-us", type=int, default=2000, help="an untraced request's CPU, back to back")
     parser.add_argument("--rate", type=int, help="requests a second. With --handler-us 0, CPU figures are more exact")
+    parser.add_argument("--wait-ms", type=int, default=0, help="how long a Go handler also waits")
+    parser.add_argument("--known-us", type=int, default=60, help="the second control's added CPU")
     parser.add_argument("--without", nargs="*", default=[], help="variants to leave out")
     parser.add_argument("--rounds", type=int, default=60, help="of 250 requests for each variant")
     parser.add_argument("--warm-up", type=int, default=40_000, help="requests, for the JVM's compilers")
     given = parser.parse_args()
+    if given.wait_ms and given.language != "go":
+        parser.error("only the Go service can wait")
     with ExitStack() as closers:
         run(closers, given)

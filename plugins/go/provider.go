@@ -35,7 +35,8 @@ func newProvider(options []sdktrace.TracerProviderOption) *Provider {
 	ids, hasIDs := field[sdktrace.IDGenerator](p.asked, "idGenerator")
 	limits, hasLimits := field[sdktrace.SpanLimits](p.asked, "spanLimits")
 	ignoresPanics, _ := field[bool](p.asked, "panicRecordingDisabled")
-	if hasSampler && sampler.Description() == sdktrace.ParentBased(sdktrace.AlwaysSample()).Description() {
+	always := sdktrace.AlwaysSample()
+	if hasSampler && (sampler.Description() == always.Description() || sampler.Description() == sdktrace.ParentBased(always).Description()) {
 		sampler = nil
 	}
 	if usual, _ := field[sdktrace.IDGenerator](sdktrace.NewTracerProvider(), "idGenerator"); reflect.TypeOf(ids) == reflect.TypeOf(usual) {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -260,6 +261,9 @@ func TestAWriterHasTheMethodsOfTheServersOwn(t *testing.T) {
 
 // plugins/cases/cost.py measures a whole request.
 func TestASpanTakesFourAllocations(t *testing.T) {
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector empties pools at random")
+	}
 	agent := start(t)
 	ctx, request := agent.tracer.Start(t.Context(), "request")
 	defer request.End()

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
@@ -61,6 +62,10 @@ func run(ctx context.Context, plan string) (status int, body string) {
 		go consume(rest)
 	case "unhook":
 		otel.SetTextMapPropagator(propagation.TraceContext{})
+	case "wait":
+		milliseconds, rest, _ := strings.Cut(rest, "/")
+		time.Sleep(time.Duration(must(strconv.Atoi(milliseconds))) * time.Millisecond)
+		return run(ctx, rest)
 	case "price":
 		price(ctx, rest)
 		return run(ctx, rest)
