@@ -204,6 +204,11 @@ impl Block {
         self.slot(slot).map_or(0, |groups| groups.iter().map(|group| self.table.size(group.rows.clone())).sum())
     }
 
+    /// See [`Entries::has_renamed_services`].
+    pub fn has_renamed_services(&self) -> bool {
+        self.entries.has_renamed_services()
+    }
+
     /// An entry's evidence, but for its skeleton. `None` for a chunk.
     pub fn bare_evidence(&self, slot: u32) -> Result<Option<Evidence>, PackError> {
         self.entries.evidence_by(slot, Listing::bare_evidence)

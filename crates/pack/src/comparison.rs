@@ -125,6 +125,16 @@ impl Comparison {
         (self.operator == Operator::Equal).then_some(&self.text)
     }
 
+    /// If it compares by order: the side of its number on which a value meets it, that number, and whether an equal value fails.
+    pub fn limit(&self) -> Option<(Ordering, f64, bool)> {
+        let side = match self.operator {
+            Operator::Less | Operator::AtMost => Ordering::Less,
+            Operator::Greater | Operator::AtLeast => Ordering::Greater,
+            Operator::Equal | Operator::Unequal | Operator::Prefix => return None,
+        };
+        Some((side, self.number?.as_double(), matches!(self.operator, Operator::Less | Operator::Greater)))
+    }
+
     /// The terms that meet it, if it is an equality. An index cannot answer any other comparison.
     pub fn terms(&self) -> Option<impl Iterator<Item = Term<'_>>> {
         (self.operator == Operator::Equal).then(|| self.equal_terms())
@@ -164,6 +174,16 @@ impl Comparison {
     }
 }
 
+/// The number that a comparison by order takes an attribute's value for.
+#[inline]
+pub fn number_in(term: Term<'_>) -> Option<f64> {
+    match term {
+        // The same, without the slow conversion from 128 bits.
+        Term::Integer(_, whole) => Some(whole as f64),
+        _ => Number::of(term).map(Number::as_double),
+    }
+}
+
 /// Whole numbers are kept apart, since a double cannot tell neighbouring IDs from each other.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Number {
@@ -177,8 +197,11 @@ impl Number {
     }
 
     /// Text counts if it is written in digits. A word such as `inf` or `Infinity` does not.
+    #[inline]
     fn of(term: Term<'_>) -> Option<Self> {
+        let is_in_numbers = |byte: &u8| matches!(byte, b'0'..=b'9' | b'+' | b'-' | b'.' | b'e' | b'E');
         match term {
+            Term::Attribute(_, text) if !text.iter().all(is_in_numbers) => None,
             Term::Integer(_, whole) => Some(Self::Whole(whole.into())),
             Term::Fraction(_, bits) => Some(Self::Double(f64::from_bits(bits))),
             Term::Attribute(_, text) => Self::parse(str::from_utf8(text).ok()?).filter(|it| it.as_double().is_finite()),

@@ -41,7 +41,7 @@ pub mod term;
 mod words;
 
 pub use block::{Block, Content, Entries, Evidence};
-pub use comparison::{BadComparison, Comparison};
+pub use comparison::{BadComparison, Comparison, number_in};
 pub use compress::Effort;
 pub use directory::{Directory, Entry, Extent, Location, Part};
 pub use listing::full_names::Renaming;

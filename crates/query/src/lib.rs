@@ -2,6 +2,7 @@
 
 mod bounds;
 pub mod drafts;
+mod extremes;
 mod sieve;
 pub mod slices;
 mod terms;
@@ -9,8 +10,9 @@ pub mod traceql;
 
 use backtrail_model::TraceId;
 pub use bounds::{Bounds, Hashes, Judgement, all_of, outline_hashes};
+pub use extremes::{Extremes, Reach, Reaches};
 use serde::{Deserialize, Serialize};
-pub use sieve::Sieve;
+pub use sieve::{Exhibit, Sieve, Trial};
 pub use terms::{Seen, Terms};
 
 /// Begins what a count by host shows for a call that reached no host. No host's name has a space.

@@ -1,8 +1,8 @@
-//! Testing the entries of blocks against a search, by their rows.
+//! Testing stored revisions against a search, by their blocks' rows.
 
-use backtrail_model::TraceId;
+use backtrail_model::{Gap, GapReason, TraceId};
 use backtrail_pack::probe::{BlockProber, Prober};
-use backtrail_pack::{Block, PackError};
+use backtrail_pack::{Block, Evidence, PackError, Verdict};
 use foldhash::HashMap;
 
 use crate::terms::{AtSource, Seen, Terms};
@@ -10,11 +10,44 @@ use crate::terms::{AtSource, Seen, Terms};
 /// A sieve forgets its sources when it has met this many.
 const MOST_SOURCES: usize = 1 << 16;
 
-/// One search's test of any number of blocks.
+/// One search's test of any number of blocks. It ignores [`Terms::cause`].
 pub struct Sieve {
     terms: Terms,
     /// By the source's hash.
     sources: HashMap<u64, AtSource>,
+}
+
+/// The test of one revision, whose entries may be in several blocks.
+pub struct Trial {
+    trace: TraceId,
+    may_be_ruled: bool,
+    entries: usize,
+    examined: usize,
+    /// One for each verdict that rulings may have left, from when the seal is examined. `None` is ruled out already.
+    readings: Vec<Option<Seen>>,
+    is_met: Option<bool>,
+}
+
+impl Trial {
+    /// `entries` counts those of the earlier revisions too. With `may_be_ruled`, rulings may have changed the seal's doubts.
+    pub fn new(trace: TraceId, entries: usize, may_be_ruled: bool) -> Self {
+        Self { trace, may_be_ruled, entries, examined: 0, readings: Vec::new(), is_met: None }
+    }
+
+    /// `None` if only reading the trace can tell, as when one of its entries has not been examined.
+    pub fn is_met(&self) -> Option<bool> {
+        self.is_met
+    }
+}
+
+/// One entry of a block.
+#[derive(Clone, Copy, Debug)]
+pub struct Exhibit {
+    /// The place of its revision's [`Trial`].
+    pub trial: usize,
+    pub slot: u32,
+    /// It is the revision's own seal, which must be examined before the other entries.
+    pub is_seal: bool,
 }
 
 impl Sieve {
@@ -22,26 +55,46 @@ impl Sieve {
         Self { terms: terms.clone(), sources: HashMap::default() }
     }
 
-    /// For each of a block's seals, whether its trace meets the terms, but for [`Terms::cause`]. A seal must be its trace's only
-    /// entry. It is judged as it was stored, without any rulings.
-    pub fn test(&mut self, block: &Block, seals: &[(TraceId, u32)]) -> Result<Vec<bool>, PackError> {
+    pub fn examine(&mut self, block: &Block, exhibits: &[Exhibit], trials: &mut [Trial]) -> Result<(), PackError> {
         let Self { terms, sources } = self;
         let (mut prober, needs_evidence) = (Prober::new(&*terms).in_block(block), terms.needs_evidence());
-        let test = |&(trace, slot): &(TraceId, u32)| {
-            let seen = match needs_evidence {
-                true => terms.examine_evidence(trace, &block.bare_evidence(slot)?.ok_or(PackError::Corrupt)?),
-                false => Some(terms.begin()),
-            };
-            let Some(mut seen) = seen else { return Ok(false) };
-            examine(terms, sources, &mut prober, slot, &mut seen).map(|()| terms.conclude(&seen))
-        };
-        seals.iter().map(test).collect()
+        for &Exhibit { trial, slot, is_seal } in exhibits {
+            let trial = &mut trials[trial];
+            if is_seal && needs_evidence {
+                trial.readings = readings(terms, trial, block.bare_evidence(slot)?.ok_or(PackError::Corrupt)?);
+            } else if is_seal {
+                trial.readings = vec![Some(terms.begin())];
+            } else if needs_evidence && block.has_renamed_services() {
+                // The seal's evidence has these services' old names.
+                continue;
+            }
+            let Some((first, others)) = trial.readings.split_first_mut() else { continue };
+            for seen in [&mut *first].into_iter().chain(&mut *others).flatten() {
+                examine(terms, sources, &mut prober, slot, seen)?;
+            }
+            trial.examined += 1;
+            if trial.examined == trial.entries {
+                let is_met = |seen: &Option<Seen>| seen.as_ref().is_some_and(|seen| terms.conclude(seen));
+                trial.is_met = Some(is_met(first)).filter(|&first| others.iter().all(|other| is_met(other) == first));
+                trial.readings = Vec::new();
+            }
+        }
+        Ok(())
     }
+}
 
-    /// As [`Terms::examine`], for one entry of a trace that has several.
-    pub fn examine(&mut self, block: &Block, slot: u32, seen: &mut Seen) -> Result<(), PackError> {
-        examine(&self.terms, &mut self.sources, &mut Prober::new(&self.terms).in_block(block), slot, seen)
+/// Rulings add and lift only doubts. Those decide between two verdicts, and the class and cause of an undecided trace.
+fn readings(terms: &Terms, trial: &Trial, mut evidence: Evidence) -> Vec<Option<Seen>> {
+    if trial.may_be_ruled && evidence.triggers.iter().any(|trigger| trigger.cause.is_undecided) {
+        return Vec::new();
     }
+    let mut readings = vec![terms.examine_evidence(trial.trace, &evidence)];
+    if trial.may_be_ruled && terms.asks_for_verdict() && Verdict::of(&evidence.gaps) != Verdict::Partial {
+        let doubt = Gap { host: None, reason: GapReason::Unverified, cause: None, detail: "".into(), parent_span: 0 };
+        evidence.gaps = Vec::from_iter(evidence.gaps.is_empty().then_some(doubt));
+        readings.push(terms.examine_evidence(trial.trace, &evidence));
+    }
+    readings
 }
 
 fn examine(

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use backtrail_model::version::Since;
 use backtrail_model::{GroupHead, Source, SpanBuffer, SpanGroup, TraceId};
-use backtrail_pack::fact::{Intrinsic, Place, Subject, Value};
+use backtrail_pack::fact::{Intrinsic, Place, Scope, Subject, Value};
 use backtrail_pack::probe::{Probe, Prober};
 use backtrail_pack::term::{self, Term};
 use backtrail_pack::{Comparison, Content, Evidence, Outline};
@@ -16,10 +16,12 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::traceql::{self, Program, Query};
-use crate::{Hashes, NO_ANSWER, all_of};
+use crate::{Hashes, NO_ANSWER, Reach, Reaches, all_of};
 
 /// The index has a bit for each, and two for [`Terms::echoes`].
 const MOST_CONDITIONS: usize = 29;
+/// Each costs the term index up to eight lookups.
+const MOST_REACHES: usize = 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
@@ -104,6 +106,22 @@ impl Terms {
         hashes
     }
 
+    /// The conditions that [`crate::Extremes`] can check. Every match meets them.
+    pub fn reaches(&self) -> Reaches {
+        // A span has the key `error` without any such attribute.
+        let unindexed = self.attributes.iter().filter(|it| it.terms().is_none() && it.key() != "error");
+        let reach = |attribute: &Comparison| {
+            let subject = Subject::Attribute(Scope::Span, attribute.key().as_bytes());
+            let beyond = |(side, limit, is_strict)| Reach::beyond(subject, side, limit, is_strict);
+            attribute.limit().map_or_else(|| Reach::any(subject), beyond).map(|reach| vec![reach])
+        };
+        let mut all: Reaches = unindexed.filter_map(reach).collect();
+        all.extend(self.program().into_iter().flat_map(Program::reaches));
+        let mut room = MOST_REACHES;
+        all.retain(|any| room.checked_sub(any.len()).map(|left| room = left).is_some());
+        all
+    }
+
     /// Further conditions that, with [`Self::hashes`], make a filter's answer sure. Only a lone service has any.
     pub fn echoes(&self) -> Hashes {
         let is_lone = self.operation.is_none() && self.attributes.is_empty() && self.named().count() == 1;
@@ -131,6 +149,10 @@ impl Terms {
 
     pub(crate) fn needs_evidence(&self) -> bool {
         self.named().next().is_some() || self.program().is_some_and(Program::needs_evidence)
+    }
+
+    pub(crate) fn asks_for_verdict(&self) -> bool {
+        self.program().is_some_and(|program| program.wants(Intrinsic::Verdict.into()))
     }
 
     /// Stands in for [`Self::examine_evidence`] unless the terms [need it](Self::needs_evidence).

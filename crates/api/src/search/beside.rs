@@ -43,9 +43,7 @@ impl Api {
         let (bounds, deadline) =
             (Bounds { class: Some(Category::Undecided), ..bounds.clone() }, Instant::now() + COUNTING_TIME);
         // A count scans the whole range, where a search skips to the class. So a search first looks for any.
-        let (hashes, mut unreachable) = (terms.hashes(), Unreachable::default());
-        let seek =
-            Seek { bounds: bounds.clone(), hashes, below: None, through: None, takes_later_traces: false, limit: 1 };
+        let (seek, mut unreachable) = (Seek::new(&bounds, terms, 1), Unreachable::default());
         let (found, floor, silent) = self
             .candidates(
                 &seek,

@@ -15,6 +15,7 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::measure::Measurements;
 use super::outdated::{self, Restated};
 use super::run::{self, Run};
 use super::segment::{Draft, EXTENSION, ROW_LEN, Row, Segment};
@@ -72,6 +73,7 @@ pub(super) struct View {
     pub draft: Arc<Draft>,
     /// The term index, which covers some of the segments.
     pub runs: Vec<Arc<Run>>,
+    pub measured: Measurements,
     /// See [`Replica::horizon`].
     pub horizon: u64,
     pub losses: Losses,
@@ -89,6 +91,7 @@ struct ShardIndex {
     /// What follows the last segment.
     draft: Arc<Draft>,
     runs: Vec<Arc<Run>>,
+    measured: Measurements,
     bytes: Arc<SearchBytes>,
     /// This shard's part of [`SearchBytes::drafted`].
     counted: u64,
@@ -120,9 +123,10 @@ impl Index {
     }
 
     fn shard(&self, shard: u32) -> Arc<tokio::sync::Mutex<ShardIndex>> {
-        let (dir, bytes, (segments, draft, runs, counted, old_names)) =
+        let (dir, bytes, (segments, draft, runs, measured, counted, old_names)) =
             (self.dir_of(shard), self.bytes.clone(), <_>::default());
-        let new = || Arc::new(ShardIndex { shard, dir, segments, draft, runs, bytes, counted, old_names }.into());
+        let new =
+            || Arc::new(ShardIndex { shard, dir, segments, draft, runs, measured, bytes, counted, old_names }.into());
         self.shards().entry(shard).or_insert_with(new).clone()
     }
 
@@ -153,6 +157,10 @@ impl Index {
 
     pub(super) async fn set_runs(&self, shard: u32, runs: Vec<Arc<Run>>) {
         self.shard(shard).lock().await.runs = runs;
+    }
+
+    pub(super) async fn set_measured(&self, shard: u32, measured: Measurements) {
+        self.shard(shard).lock().await.measured = measured;
     }
 
     pub async fn follow(&self) {
@@ -206,9 +214,9 @@ impl ShardIndex {
         let drafted = self.draft.file_size() as u64;
         self.bytes.drafted.fetch_add(drafted, Relaxed);
         self.bytes.drafted.fetch_sub(std::mem::replace(&mut self.counted, drafted), Relaxed);
-        let (draft, runs) = (self.draft.clone(), self.runs.clone());
+        let (draft, runs, measured) = (self.draft.clone(), self.runs.clone(), self.measured.clone());
         let (all, parts) = (segments.values().cloned().collect(), <_>::default());
-        let view = View { segments: all, draft, runs, horizon, losses, docket, parts };
+        let view = View { segments: all, draft, runs, measured, horizon, losses, docket, parts };
         self.segments = Some(segments);
         result.map(|()| view)
     }

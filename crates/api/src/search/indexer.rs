@@ -4,26 +4,23 @@
 //! finds. An indexer is one task on the searches' threads, and so takes at most one core, at the node's lowest priority.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use backtrail_node::throttled;
-use backtrail_pack::{Block, Extent, Part};
-use backtrail_query::outline_hashes;
 use foldhash::{HashMap, HashSet};
 
-use super::distinct::Distinct;
-use super::index::{COMMITS_AT_ONCE, View, failed};
-use super::outdated::{self, Restated};
+use super::harvest::Harvest;
+use super::index::{View, failed};
+use super::measure::Measurer;
+use super::outdated;
 use super::run::Run;
 use super::segment::Commits;
 use super::share::{LONGEST_WAIT, OFFERED_FOR, Offer};
-use super::skip::ANY_TERM;
 use crate::reader::blocking;
-use crate::{Api, Commit, Revision, Stored, Unavailable};
+use crate::{Api, Unavailable};
 
 /// A segment is indexed once its last commit is this old, so that a storm is stored first and indexed afterwards.
 /// Until then it is scanned, and is likely to be in the page cache.
@@ -31,25 +28,17 @@ const DELAY_US: u64 = 120_000_000;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A segment that could not be indexed waits this long, so that it does not hold up the later ones.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
-/// About this many bytes of blocks are read together and then opened together, which spares most changes of thread.
-const BYTES_AT_ONCE: usize = 2 << 20;
 const RUNS_PER_MERGE: usize = 8;
 /// A merge's result is at least this many times its largest input, so that a posting is rewritten only a few times. The
 /// shard is at least this many times the result, which bounds the expired postings that a run keeps on the disk.
 const GROWTH: usize = 4;
 /// The most segments in a run, which is then about 9 GB. A node indexes no new segment while it merges.
 const MAX_RUN_SEGMENTS: usize = 4096;
-/// The terms that a segment's revisions inherit from before it are listed until their filters add up to this. A large
-/// trace with many revisions would otherwise be listed in full for each of them.
-const MOST_INHERITED_BYTES: u64 = 3 << 20;
 /// The term index waits while it would fill more than this share of the disk. That is over the share at which slow
 /// traces are refused, so that they do not crowd it out, and leaves most of the rest to errors.
 const MOST_DISK_PERCENT: u64 = 85;
 /// The time within which the store's measure of its disk takes in a new file.
 const MEASURED_WITHIN: Duration = Duration::from_secs(30);
-
-/// The slots to index, by their block's position, offset and length.
-type Blocks = BTreeMap<(u64, u32, u32), Vec<u32>>;
 
 pub(crate) struct Indexer {
     api: Api,
@@ -61,6 +50,7 @@ pub(crate) struct Indexer {
     unindexed: HashMap<u32, usize>,
     /// The time and size of each run that the store may not have measured yet.
     unmeasured: Vec<(Instant, u64)>,
+    measurer: Measurer,
 }
 
 /// What one step did.
@@ -74,10 +64,10 @@ enum Work {
 impl Indexer {
     pub async fn run(api: Api) {
         let (failures, waits, unindexed, unmeasured) = Default::default();
-        let mut indexer = Self { api, failures, waits, unindexed, unmeasured };
+        let mut indexer = Self { measurer: Measurer::new(&api), api, failures, waits, unindexed, unmeasured };
         loop {
             indexer.failures.retain(|_, failed| failed.elapsed() < RETRY_INTERVAL);
-            let mut is_busy = false;
+            let mut is_busy = indexer.measurer.round(&indexer.api).await;
             for shard in indexer.api.store.replicas().iter().map(|replica| replica.shard) {
                 // Copies are quick and their offers run out, so they do not take turns with other shards.
                 let mut work = Ok(Work::Copied);
@@ -134,8 +124,8 @@ impl Indexer {
             }
             (Some((commits, Offer::Never)), None) => {
                 let written = async {
-                    let hashes = self.terms(shard, commits).await?;
-                    blocking(move || Run::of_segment(&dir, commits, hashes.into_sorted())).await.map_err(failed)
+                    let harvest = self.api.harvest(shard, commits, Harvest::for_term_index()).await?;
+                    blocking(move || Run::of_segment(&dir, commits, harvest.into_hashes())).await.map_err(failed)
                 };
                 (commits, Work::Built, written.await)
             }
@@ -176,92 +166,6 @@ impl Indexer {
     async fn is_due(&self, shard: u32, (_, through): Commits) -> Result<bool, Unavailable> {
         let last = self.api.store.commits(shard, through - 1, 1).await?.pop();
         Ok(last.is_some_and(|last| last.committed_unix_us.saturating_add(DELAY_US) <= self.api.store.now_unix_us()))
-    }
-
-    /// The hashes of the terms and outlines of a segment's rows.
-    async fn terms(&self, shard: u32, (start, through): Commits) -> Result<Distinct, Unavailable> {
-        let (mut after, mut inherited_bytes) = (start, 0);
-        let (mut hashes, mut read, mut blocks) = (Distinct::new(), HashSet::default(), Blocks::new());
-        while after < through {
-            let commits = self.api.store.commits(shard, after, COMMITS_AT_ONCE).await?;
-            after =
-                commits.last().ok_or_else(|| Unavailable("the replica is behind its search index".into()))?.position;
-            for commit in commits.iter().filter(|commit| commit.position <= through) {
-                for (entry, is_earlier) in self.entries(shard, commit, &mut hashes).await? {
-                    if !read.insert((entry.position, entry.location.note)) {
-                        continue;
-                    }
-                    let is_inherited = is_earlier && entry.position <= start;
-                    inherited_bytes += if is_inherited { u64::from(entry.location.note.len) } else { 0 };
-                    if is_inherited && inherited_bytes > MOST_INHERITED_BYTES {
-                        hashes.insert(ANY_TERM);
-                    } else {
-                        let Extent { offset, len } = entry.location.block;
-                        blocks.entry((entry.position, offset, len)).or_default().push(entry.location.slot);
-                    }
-                }
-                if blocks.keys().map(|&(.., len)| len as usize).sum::<usize>() >= BYTES_AT_ONCE {
-                    hashes = self.add_terms(shard, std::mem::take(&mut blocks), hashes).await?;
-                }
-            }
-        }
-        self.add_terms(shard, blocks, hashes).await
-    }
-
-    async fn add_terms(&self, shard: u32, mut blocks: Blocks, mut hashes: Distinct) -> Result<Distinct, Unavailable> {
-        while !blocks.is_empty() {
-            let (mut parts, mut slots, mut bytes) = (Vec::new(), Vec::new(), 0);
-            while bytes < 2 * BYTES_AT_ONCE
-                && let Some(((position, offset, len), wanted)) = blocks.pop_first()
-            {
-                parts.push((position, Extent { offset, len }));
-                slots.push(wanted);
-                bytes += len as usize;
-            }
-            let read = self.api.store.read_once(shard, &parts).await;
-            let add = move || {
-                for (block, slots) in read.into_iter().zip(slots) {
-                    Block::open(&block?)?.terms(slots, &mut |hash| hashes.insert(hash))?;
-                }
-                Ok::<_, Unavailable>(hashes)
-            };
-            hashes = blocking(add).await?;
-        }
-        Ok(hashes)
-    }
-
-    /// The entries of the revisions that a commit made. These include the entries of the trace's earlier revisions,
-    /// which come with `true`. Adds the hashes of the revisions' outlines.
-    async fn entries(
-        &self,
-        shard: u32,
-        commit: &Commit,
-        hashes: &mut Distinct,
-    ) -> Result<Vec<(Stored, bool)>, Unavailable> {
-        let (mut entries, mut traces, mut numbers) = (Vec::new(), Vec::new(), Vec::new());
-        let seals = commit.seals()?;
-        let restated = Restated::of(&*self.api.store, shard, commit, &seals).await?;
-        for ((entry, number), restated) in seals.into_iter().zip(restated) {
-            outline_hashes(&restated.outline).for_each(|hash| hashes.insert(hash));
-            entries.push((Stored { position: commit.position, location: entry.location }, false));
-            if entry.part != (Part::Seal { base: 0, chunks: 0 }) {
-                traces.push(entry.trace);
-                numbers.push((number as usize, restated.outline));
-            }
-        }
-        if !traces.is_empty() {
-            let histories = self.api.store.current_revisions(shard, &traces).await?;
-            for ((number, mut outline), revisions) in numbers.into_iter().zip(histories) {
-                // A current replica lacks a revision only if it has expired.
-                let Some([earlier @ .., own]) = revisions.get(..number) else { continue };
-                outdated::rename(&mut outline, (&*self.api.store, &self.api.old_names), shard, revisions.get(..number))
-                    .await?;
-                outline_hashes(&outline).for_each(|hash| hashes.insert(hash));
-                entries.extend(own.chunks.iter().map(|&entry| (entry, false)));
-                entries.extend(earlier.iter().flat_map(Revision::entries).map(|entry| (entry, true)));
-            }
-        }
-        Ok(entries)
     }
 }
 

@@ -4,18 +4,20 @@
 //! confirm it, so a filter's false positive costs a read and is never a result.
 //!
 //! A shard's index has two levels. [`segment`]s hold a row and filters for each trace. The term index, made of [`run`]s,
-//! says which segments are worth scanning.
+//! says which segments are worth scanning. For conditions that the index cannot check, a shard also [`sift`]s its candidates.
 
 mod beside;
 mod breakdown;
 pub(crate) mod conditions;
 mod distinct;
 mod drafts;
+mod harvest;
 mod index;
 mod indexer;
 mod kind_metrics;
 mod kinds;
 pub(crate) mod matching;
+mod measure;
 mod outdated;
 mod parts;
 mod ruled;
@@ -24,6 +26,7 @@ mod scheduler;
 mod segment;
 mod shard;
 mod share;
+mod sift;
 mod skip;
 mod tally;
 mod timeline;
@@ -49,7 +52,7 @@ pub(crate) use kinds::kinds;
 pub(crate) use scheduler::{Scheduler, on_search_threads};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use shard::{Candidate, Candidates, Question, Seek};
+use shard::{Candidate, Candidates, Question, Seek, Sifting};
 use tokio::time::timeout_at;
 
 use crate::error::Failure;
@@ -230,16 +233,13 @@ impl Api {
         let (deadline, reader, shards) = (admission.deadline, self.reader(), self.store.shards());
         let (first_below, mut is_first_round) = (page.below, true);
         let (mut found, mut unreachable, mut maybe_lost) = (Vec::new(), Unreachable::default(), BTreeSet::new());
-        let mut seek = Seek {
-            bounds: bounds.clone(),
-            hashes: terms.hashes(),
-            below: None,
-            through: None,
-            takes_later_traces: page.drafts.is_some(),
-            limit: 0,
-        };
+        let mut seek = Seek { takes_later_traces: page.drafts.is_some(), ..Seek::new(bounds, terms, 0) };
+        // Twice a shard's share of the page, so that one round usually fills it.
+        let mut wanted = 4 + 2 * limit / shards as usize;
         let more = 'rounds: loop {
             seek.limit = (seek.limit * 8).clamp(CANDIDATES_PER_SHARD[0], CANDIDATES_PER_SHARD[1]);
+            seek.sifting = (!terms.is_indexed()).then(|| Sifting { terms: terms.clone(), wanted });
+            wanted = CANDIDATES_PER_SHARD[1].min(8 * wanted);
             let (candidates, floor, silent) =
                 self.candidates(&seek, &mut page, &mut unreachable, &mut maybe_lost, deadline - READING_TIME).await;
             // A later round has little time, so its silent shards are asked again on the next page.

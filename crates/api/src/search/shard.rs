@@ -24,12 +24,15 @@ use super::parts::{Parts, Stopped, Visitor};
 use super::ruled::Admitted;
 use super::scheduler::{Allowance, Scheduler};
 use super::segment::{Commits, Row, Segment};
+use super::sift::Sifter;
 use super::skip::Skipper;
 use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
 
 /// How long a question waits for an index that is being rebuilt.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
+/// The candidates that a shard takes from its index to sift: at first, and at most.
+const SIFTED_AT_ONCE: [usize; 2] = [256, 65_536];
 
 /// A revision whose outline matches and whose filters may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,6 +52,17 @@ pub(super) struct Seek {
     /// First revisions are not ignored, since their traces may have been drafts when the search began.
     pub takes_later_traces: bool,
     pub limit: usize,
+    /// A node that skips this field only sends more candidates.
+    #[serde(default, with = "Since::<12>")]
+    pub sifting: Option<Sifting>,
+}
+
+/// Asks a shard to [sift](super::sift) its candidates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Sifting {
+    pub terms: Terms,
+    /// It takes the place of [`Seek::limit`].
+    pub wanted: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -139,11 +153,9 @@ impl Index {
         let (time_left, question) = decode(question)?;
         let allowance = Allowance::new(scheduler, time_left);
         match question {
-            Question::Seek(seek) => {
-                Ok(encode(&self.scan(shard, move |view| view.seek(&seek, Order::Newest, &allowance)).await?))
-            }
+            Question::Seek(seek) => Ok(encode(&self.seek(shard, seek, Order::Newest, &reader, &allowance).await?)),
             Question::SeekLongest(seek) => {
-                Ok(encode(&self.scan(shard, move |view| view.seek(&seek, Order::Longest, &allowance)).await?))
+                Ok(encode(&self.seek(shard, seek, Order::Longest, &reader, &allowance).await?))
             }
             Question::Tally(bounds, terms)
             | Question::TallyByCause((bounds, terms))
@@ -151,11 +163,12 @@ impl Index {
                 terms.query.iter().try_for_each(Query::check).map_err(|error| Unavailable(error.to_string()))?;
                 let census = self
                     .scan(shard, {
-                        let terms = terms.clone();
+                        let (terms, allowance) = (terms.clone(), allowance.clone());
                         move |view| view.census(&bounds, &terms, &allowance)
                     })
                     .await?;
-                Ok(encode(&census.confirm(&reader, &terms).await?))
+                let sifter = Sifter::new(&self.store, &reader, shard, &terms, &allowance);
+                Ok(encode(&census.confirm(sifter, &reader, &terms).await?))
             }
             Question::Sample(bounds, terms, size) => {
                 Ok(encode(&self.scan(shard, move |view| view.draw((&bounds, &terms), size, &allowance)).await?))
@@ -165,6 +178,40 @@ impl Index {
             }
             Question::Terms(_) => Err(Unavailable(format!("this node does not lead shard {shard}"))),
         }
+    }
+
+    /// If it is to sift, it goes on down the index until enough candidates have passed or time is up.
+    async fn seek(
+        &self,
+        shard: u32,
+        mut seek: Seek,
+        order: Order,
+        reader: &Reader,
+        allowance: &Allowance,
+    ) -> Result<Candidates, Unavailable> {
+        // A query that needs a later release is left to the node that asked.
+        seek.sifting.take_if(|sifting| sifting.terms.query.as_ref().is_some_and(|query| query.check().is_err()));
+        let from_index = |seek: Seek| {
+            let allowance = allowance.clone();
+            self.scan(shard, move |view| view.seek(&seek, order, &allowance))
+        };
+        let Some(Sifting { terms, wanted }) = seek.sifting.clone() else { return from_index(seek).await };
+        let mut sifter = Sifter::new(&self.store, reader, shard, &terms, allowance);
+        seek.limit = wanted.clamp(SIFTED_AT_ONCE[0], SIFTED_AT_ONCE[1]);
+        let mut all = from_index(seek.clone()).await?;
+        sifter.sift(&mut all, wanted).await;
+        while all.floor.is_some() && all.floor != seek.below && all.found.len() < wanted && sifter.has_time() {
+            (seek.below, seek.through) = (all.floor, Some(all.through));
+            seek.limit = SIFTED_AT_ONCE[1].min(16 * seek.limit);
+            // A scan that fails or is cut short is left to the next question.
+            let Ok(mut more @ Candidates { scanned_back_to_unix_ns: None, .. }) = from_index(seek.clone()).await else {
+                break;
+            };
+            sifter.sift(&mut more, wanted - all.found.len()).await;
+            all.found.extend(more.found);
+            (all.floor, all.maybe_lost) = (more.floor, all.maybe_lost || more.maybe_lost);
+        }
+        Ok(all)
     }
 
     /// Runs `scan` on the shard's index, and again after rebuilding a segment that it could not read.
@@ -253,6 +300,12 @@ impl Visitor for Best<'_> {
 }
 
 impl Seek {
+    /// For the first page, with no sifting.
+    pub fn new(bounds: &Bounds, terms: &Terms, limit: usize) -> Self {
+        let (bounds, hashes) = (bounds.clone(), terms.hashes());
+        Self { bounds, hashes, below: None, through: None, takes_later_traces: false, limit, sifting: None }
+    }
+
     /// The floor of a scan that has left out the traces that are listed up to this time.
     fn floor_above(&self, unix_ns: u64) -> Key {
         let reached = Key { unix_ns: unix_ns.saturating_add(1), trace: TraceId::default() };
@@ -283,26 +336,24 @@ impl View {
 
     fn seek(&self, seek: &Seek, order: Order, allowance: &Allowance) -> Result<Candidates, Unreadable> {
         let mut best = Best { view: self, seek, order, allowance, heap: BinaryHeap::new(), dropped: None };
-        self.draft.scan(&seek.hashes, |row, met| best.offer(row, met));
+        let conditions = [seek.hashes.clone(), self.unruled(&seek.bounds).hashes()].concat();
+        let reaches = seek.sifting.as_ref().map(|sifting| sifting.terms.reaches()).unwrap_or_default();
+        let mut skipper = Skipper::new(self, &conditions, &reaches, allowance);
+        skipper.scan_draft(&seek.hashes, |row, met| best.offer(row, met));
 
         let ceiling = seek.below.filter(|_| order == Order::Newest).map_or(u64::MAX, |below| below.unix_ns);
         let segments = self.overlapping(&seek.bounds);
         let mut segments: Vec<_> =
             segments.filter_map(|segment| Some((segment.newest_up_to(ceiling)?, segment))).collect();
         segments.sort_unstable_by_key(|&(newest, _)| Reverse(newest));
-        let (mut buffers, mut unscanned) = (Default::default(), None);
-        let conditions = [seek.hashes.clone(), self.unruled(&seek.bounds).hashes()].concat();
-        let mut skipper = Skipper::new(&self.runs, &conditions, allowance);
+        let mut unscanned = None;
         for (newest, segment) in segments {
             let Some(stop) = best.patience(newest) else { break };
             if Instant::now() > stop {
                 unscanned = Some(newest);
                 break;
-            } else if skipper.skips(segment) {
-                continue;
             }
-            let scanned = allowance.scan(|| segment.scan(&seek.hashes, &mut buffers, |row, met| best.offer(row, met)));
-            scanned.map_err(|error| Unreadable(segment.clone(), error))?;
+            skipper.scan(segment, &seek.hashes, |row, met| best.offer(row, met))?;
         }
         let scanned = self.parts.scan((&seek.bounds, ceiling), (&conditions, conditions.len()), &mut best);
         if let Err(Stopped { newest_unix_ns, error }) = scanned {

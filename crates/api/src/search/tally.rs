@@ -16,6 +16,7 @@ use super::ruled::Admitted;
 use super::scheduler::Allowance;
 use super::segment::Row;
 use super::shard::{Candidate, Unreadable};
+use super::sift::Sifter;
 use super::skip::Skipper;
 use super::timeline::{Buckets, Timeline, covering};
 use super::{Bounds, Examined, Terms, examine};
@@ -32,6 +33,7 @@ const SAMPLES_A_KIND: usize = 16;
 const MAX_HELD: usize = 100_000;
 /// The rows that are confirmed between two looks at the clock.
 const BATCH: usize = 256;
+const SIFTED_AT_ONCE: usize = 512;
 const READS_AT_ONCE: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,8 +176,9 @@ impl View {
         let hashes = [&needed[..], &echoes].concat();
         let sure = (!echoes.is_empty()).then_some(all_of(hashes.len()));
         // A revision's segment is listed under the terms of the earlier ones too, so skipping never hides that a counted
-        // revision was replaced. That is not so of outlines, and the bounds therefore skip nothing.
-        let mut skipper = Skipper::new(&self.runs, &needed, allowance);
+        // revision was replaced. That is so of extremes too, but not of outlines, and the bounds therefore skip nothing.
+        let reaches = terms.reaches();
+        let mut skipper = Skipper::new(self, &needed, &reaches, allowance);
         let (conditions, needed, has_no_terms) = (needed.len(), all_of(needed.len()), terms.is_empty());
         let times = self.overlapping(bounds).map(|segment| segment.table.times.clone()).chain(self.draft.times());
         let times = times.chain(self.parts.times(bounds));
@@ -214,16 +217,12 @@ impl View {
                 count_latest(row, met);
             }
         };
-        self.draft.scan(&hashes, &mut count);
-        let (mut buffers, mut segments) = (Default::default(), self.overlapping(bounds).rev());
+        skipper.scan_draft(&hashes, &mut count);
+        let mut segments = self.overlapping(bounds).rev();
         while Instant::now() < allowance.scan_until
             && let Some(segment) = segments.next()
         {
-            if skipper.skips(segment) {
-                continue;
-            }
-            let scanned = allowance.scan(|| segment.scan(&hashes, &mut buffers, &mut count));
-            scanned.map_err(|error| Unreadable(segment.clone(), error))?;
+            skipper.scan(segment, &hashes, &mut count)?;
         }
         let counting = &mut Counting(allowance.scan_until, count_latest);
         let stopped = self.parts.scan((bounds, u64::MAX), (&hashes, conditions), counting).err();
@@ -268,7 +267,10 @@ fn in_reading_order(mut rows: Vec<Row>) -> Vec<Row> {
 
 impl Census {
     /// Reads the held rows' traces for as long as it may, and counts those that meet the terms.
-    pub async fn confirm(mut self, reader: &Reader, terms: &Terms) -> Result<Tallies, Unavailable> {
+    pub async fn confirm(mut self, sifter: Sifter<'_>, reader: &Reader, terms: &Terms) -> Result<Tallies, Unavailable> {
+        if !terms.is_indexed() {
+            self.sift(sifter, terms).await;
+        }
         let mut rows = in_reading_order(std::mem::take(&mut self.held)).into_iter();
         let (mut samples, mut read) = (Samples::default(), 0);
         while read == 0 || Instant::now() <= self.allowance.scan_until {
@@ -303,6 +305,25 @@ impl Census {
         rest.unconfirmed = rest.kinds.values().map(|tally| tally.count).sum();
         self.tallies.absorb(rest);
         Ok(self.tallies)
+    }
+
+    /// Decides the held rows that it can, latest commit first.
+    async fn sift(&mut self, mut sifter: Sifter<'_>, terms: &Terms) {
+        let (rows, is_enough) = (std::mem::take(&mut self.held), terms.cause.is_empty() && self.wanted.is_any());
+        for batch in rows.chunks(SIFTED_AT_ONCE) {
+            if !sifter.has_time() {
+                self.held.extend(batch);
+                continue;
+            }
+            let outcomes = sifter.test(&Vec::from_iter(batch.iter().map(Row::candidate))).await;
+            for (row, is_met) in batch.iter().zip(outcomes) {
+                match is_met {
+                    Some(true) if is_enough => self.tallies.add(row, &self.timeline),
+                    Some(false) => {}
+                    _ => self.held.push(*row),
+                }
+            }
+        }
     }
 
     async fn examine_in_time(

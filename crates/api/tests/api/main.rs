@@ -21,6 +21,7 @@ mod read;
 mod rulings;
 mod search;
 mod search_limits;
+mod sifting;
 mod support;
 mod term_index;
 mod traceql;

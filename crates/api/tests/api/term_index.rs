@@ -9,22 +9,23 @@ use opentelemetry_proto::tonic::trace::v1::Span;
 
 use crate::memory::{DISK_BYTES, SHARDS};
 use crate::search::{all_pages, files, ids, numbered, put_twice, tagged};
+use crate::sifting::measure;
 use crate::support::*;
 
-const HOUR_US: u64 = 3_600_000_000;
+pub const HOUR_US: u64 = 3_600_000_000;
 
 /// Trace IDs of one shard.
-fn traces() -> impl Iterator<Item = u64> {
+pub fn traces() -> impl Iterator<Item = u64> {
     (1..).filter(|&trace| TraceId::from(u128::from(trace)).shard(SHARDS) == 0)
 }
 
-fn fill_segment(node: &Node, trace: u64) -> u64 {
+pub fn fill_segment(node: &Node, trace: u64) -> u64 {
     static BULK: LazyLock<SpanGroup> = LazyLock::new(|| numbered(660_000));
     put_twice(node, tagged(trace, 10_000), &BULK)
 }
 
 /// Lets the delay pass, and waits for a run for each of so many segments. Shards this small are not merged.
-async fn index(node: &Node, segments: usize) {
+pub async fn index(node: &Node, segments: usize) {
     node.store.state().elapsed_us = HOUR_US;
     until(async || files(node, "run").len() == segments).await;
     // The last run is in use once the indexer has looked for more work.
@@ -145,6 +146,8 @@ async fn the_term_index_waits_for_room_on_the_disk() {
     node.store.state().disk_used = DISK_BYTES / 100 * 90;
     fill_segment(&node, trace);
     assert_eq!(all_pages(&node, "").await, [trace]);
+    // Measuring needs no room, and reads the segment once.
+    measure(&node).await;
     node.store.state().elapsed_us = HOUR_US;
     let (read, listed) = {
         let state = node.store.state();

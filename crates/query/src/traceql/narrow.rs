@@ -1,13 +1,15 @@
 //! What the index can check of a query: conditions that every matching trace meets.
 
+use std::cmp::Ordering;
+
 use backtrail_model::Category;
 use backtrail_pack::Verdict;
-use backtrail_pack::fact::{Intrinsic, Value};
+use backtrail_pack::fact::{Intrinsic, Scope, Subject, Value};
 use backtrail_pack::term::{self, Term};
 
 use super::condition::{Condition, Constant, Demand, Order, Test};
 use super::{Field, Program, Query, Spans};
-use crate::{Bounds, Hashes};
+use crate::{Bounds, Hashes, Reach, Reaches};
 
 /// Each costs the index a lookup.
 const MOST_ALTERNATIVES: usize = 64;
@@ -56,6 +58,29 @@ impl Program {
                 pattern.literals.as_ref()?.iter().map(|text| term_of(&test.field, Value::Text(text))).collect()
             }
             _ => None,
+        })
+    }
+
+    pub(crate) fn reaches(&self) -> Reaches {
+        self.needs(&|test, is_met| {
+            let subject = match &test.field {
+                Field::Attribute(_, key) => Subject::Attribute(Scope::Span, key.as_bytes()),
+                Field::Intrinsic(intrinsic) => (*intrinsic).into(),
+            };
+            let beyond = |order: Order, limit: f64| {
+                let side =
+                    if matches!(order, Order::Less | Order::AtMost) { Ordering::Less } else { Ordering::Greater };
+                Reach::beyond(subject, side, limit, matches!(order, Order::Less | Order::Greater))
+            };
+            let reach = match test.demand {
+                _ if !is_met => Reach::any(subject),
+                // Its term rules out more.
+                Demand::Compare(Order::Equal, _) => None,
+                Demand::Compare(order, Constant::Integer(limit)) => beyond(order, limit as f64),
+                Demand::Compare(order, Constant::Double(limit)) => beyond(order, limit),
+                _ => Reach::any(subject),
+            };
+            reach.map(|reach| vec![reach])
         })
     }
 

@@ -9,7 +9,7 @@ mod random;
 use backtrail_model::{Seal, SpanGroup};
 use backtrail_pack::{Block, Directory, Effort, Item, Outline, Packer};
 use backtrail_query::traceql::Query;
-use backtrail_query::{Bounds, Sieve, Terms};
+use backtrail_query::{Bounds, Exhibit, Extremes, Sieve, Terms, Trial};
 use compactor::Compactor;
 use random::Random;
 
@@ -25,7 +25,10 @@ fn block_of(seals: &[Seal], compactor: &mut Compactor) -> Block {
 /// Whether each trace meets the terms. Its rows, its plain rows and its OTLP must agree, and the index must not rule it out.
 fn test(terms: &Terms, seals: &[Seal], block: &Block) -> Vec<bool> {
     let entries = Vec::from_iter(seals.iter().chain(seals).map(|seal| seal.trace).zip(0..));
-    let by_rows = Sieve::new(terms).test(block, &entries).unwrap();
+    let mut trials = Vec::from_iter(entries.iter().map(|&(trace, _)| Trial::new(trace, 1, false)));
+    let exhibits = entries.iter().map(|&(_, slot)| Exhibit { trial: slot as usize, slot, is_seal: true });
+    Sieve::new(terms).examine(block, &Vec::from_iter(exhibits), &mut trials).unwrap();
+    let by_rows = Vec::from_iter(trials.iter().map(|trial| trial.is_met().unwrap()));
     for (&(trace, slot), &is_met) in entries.iter().zip(&by_rows) {
         let content = block.entry(slot).unwrap();
         let evidence = content.evidence.as_ref().unwrap();
@@ -38,6 +41,9 @@ fn test(terms: &Terms, seals: &[Seal], block: &Block) -> Vec<bool> {
             let (mut held, mut bounds) = (Vec::new(), Bounds::default());
             block.terms([slot], &mut |hash| held.push(hash)).unwrap();
             assert!(terms.hashes().iter().all(|any| any.iter().any(|hash| held.contains(hash))), "{terms:?}");
+            let mut extremes = Extremes::default();
+            extremes.add(block, &[slot], &mut <_>::default()).unwrap();
+            assert!(extremes.may_meet(&terms.reaches()), "{terms:?} in slot {slot}");
             terms.query.iter().for_each(|query| query.narrow(&mut bounds));
             assert!(bounds.admit(&Outline::of(&seal.headline, &seal.triggers, &seal.gaps)), "{terms:?}");
             assert!(bounds.trace.is_none_or(|only| only == trace), "{terms:?}");

@@ -114,8 +114,7 @@ impl Api {
         size: usize,
         deadline: Instant,
     ) -> Result<Sample, Unavailable> {
-        let (bounds, hashes, mut sample) = (bounds.clone(), terms.hashes(), Sample::default());
-        let seek = Seek { bounds, hashes, below: None, through: None, takes_later_traces: false, limit: size };
+        let (seek, mut sample) = (Seek::new(bounds, terms, size), Sample::default());
         let Sample { unreachable, maybe_lost, .. } = &mut sample;
         let (mut drawn, _, silent) =
             self.candidates(&seek, &mut Page::default(), unreachable, maybe_lost, deadline).await;
