@@ -39,8 +39,15 @@ async fn bytes_read(node: &Node, query: &str) -> usize {
 const UNMET: [&str; 5] =
     ["attribute=rows>999", "attribute=rows<-999", "attribute=other^=a", "q={.rows>999||duration>1s}", "q={.other!=1}"];
 
+/// Waits until the indexer has looked for work.
+async fn rounds(node: &Node) {
+    let listed = node.store.state().replicas_listed;
+    until(async || node.store.state().replicas_listed > listed + 24).await;
+}
+
 /// Lets a minute pass, after which the node is calm and no segment is due for the term index.
 pub async fn measure(node: &Node) {
+    rounds(node).await;
     node.store.state().elapsed_us += HOUR_US / 60;
     until(async || bytes_read(node, UNMET[0]).await == 0).await;
 }
@@ -127,17 +134,13 @@ async fn a_node_measures_nothing_in_a_storm() {
     let (node, traces) = (Node::start().await, traces().take(2).collect::<Vec<_>>());
     node.put(&[timed(traces[0], 0, vec![with_rows(1, 0)])]);
     measure(&node).await;
-    let rounds = async || {
-        let listed = node.store.state().replicas_listed;
-        until(async || node.store.state().replicas_listed > listed + 24).await;
-    };
     fill_segment(&node, traces[1]);
     assert_eq!(all_pages(&node, "").await.len(), 2);
-    rounds().await;
+    rounds(&node).await;
     node.put(&[timed(traces[0], 1, vec![with_rows(2, 0)])]);
     assert_eq!(all_pages(&node, "").await.len(), 2);
     let read = node.store.state().bytes_read;
-    rounds().await;
+    rounds(&node).await;
     assert_eq!(node.store.state().bytes_read, read);
 }
 
@@ -156,7 +159,9 @@ async fn a_query_of_the_verdict_is_sifted_as_rulings_have_left_it() {
 #[tokio::test]
 async fn a_search_says_what_it_could_not_sift() {
     let (node, traces) = (Node::start().await, traces().take(4).collect::<Vec<_>>());
-    let put = |&trace: &u64| node.put(&[timed(trace, 0, vec![with_rows(1, (trace == traces[0]).into())])]);
+    let put = |&trace: &u64| {
+        node.put(&[timed(trace, 0, vec![with_rows(1, (trace == traces[0] || trace == traces[3]).into())])])
+    };
     let positions = Vec::from_iter(traces.iter().map(put));
     node.store.state().lost.insert(positions[1]);
     let page = node.ok("/api/v1/traces?attribute=rows>0").await;
@@ -165,7 +170,7 @@ async fn a_search_says_what_it_could_not_sift() {
     node.store.state().lost.clear();
     node.store.state().stuck.insert(positions[0]);
     let page = node.ok("/api/v1/traces?attribute=rows>0").await;
-    assert!(ids(&page).is_empty() && page["searched_back_to"].is_string(), "{page}");
+    assert!(ids(&page) == [traces[3]] && page["searched_back_to"].is_string(), "{page}");
     node.store.state().stuck.clear();
     let rest = node.ok(&format!("/api/v1/traces?attribute=rows>0&page={}", page["next"].as_str().unwrap())).await;
     assert_eq!(ids(&rest), [traces[0]]);
