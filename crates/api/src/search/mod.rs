@@ -86,6 +86,17 @@ pub(crate) struct Page {
     /// Set in a search for the longest traces, if a shard had no time to scan those from before this time.
     #[serde(skip)]
     scanned_back_to_unix_ns: Option<u64>,
+    /// What each shard has found below `below`, so that a request's next round does not ask for that again.
+    #[serde(skip)]
+    leads: BTreeMap<u32, Lead>,
+}
+
+/// How far one shard has looked.
+#[derive(Clone, Debug, Default)]
+struct Lead {
+    found: Vec<Candidate>,
+    /// As [`Candidates::floor`].
+    floor: Option<Key>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -299,6 +310,7 @@ impl Api {
             Order::Newest => page.below.filter(|_| more && found.len() < limit).map(|below| below.unix_ns),
             Order::Longest => page.scanned_back_to_unix_ns,
         };
+        page.leads.clear();
         let through = page.through.clone();
         Ok(Results { found, next: more.then_some(page), searched_back_to_unix_ns, unreachable, maybe_lost, through })
     }
@@ -313,27 +325,36 @@ impl Api {
         maybe_lost: &mut BTreeSet<u32>,
         deadline: Instant,
     ) -> (Vec<Candidate>, Option<Key>, Vec<u32>) {
-        let shards: Vec<u32> = (0..self.store.shards()).filter(|shard| !unreachable.0.contains_key(shard)).collect();
+        let enough = seek.sifting.as_ref().map_or(seek.limit, |sifting| sifting.wanted);
+        let is_behind =
+            |shard: &u32| page.leads.get(shard).is_none_or(|it| it.floor.is_some() && it.found.len() < enough);
+        let reachable = (0..self.store.shards()).filter(|shard| !unreachable.0.contains_key(shard));
+        let shards: Vec<u32> = reachable.filter(is_behind).collect();
         let ask = |&shard: &u32| {
-            let seek = Seek { below: page.below, through: page.through.get(&shard).copied(), ..seek.clone() };
+            let below = page.leads.get(&shard).map_or(page.below, |lead| lead.floor);
+            let seek = Seek { below, through: page.through.get(&shard).copied(), ..seek.clone() };
             shard::ask::<Candidates>(&*self.store, shard, Question::seek(seek, page.order), deadline)
         };
         let answers = join_all(shards.iter().map(ask)).await;
-        let (mut candidates, mut floor, mut silent) = (Vec::new(), None, Vec::new());
+        let mut silent = Vec::new();
         for (shard, answer) in shards.into_iter().zip(answers) {
             match answer {
                 Ok(answer) => {
                     page.through.insert(shard, answer.through);
                     maybe_lost.extend(answer.maybe_lost.then_some(shard));
-                    floor = floor.max(answer.floor);
                     page.scanned_back_to_unix_ns = page.scanned_back_to_unix_ns.max(answer.scanned_back_to_unix_ns);
-                    candidates.extend(answer.found);
+                    let lead = page.leads.entry(shard).or_default();
+                    lead.found.extend(answer.found);
+                    lead.floor = answer.floor;
                 }
                 Err(error) if error == shard::silent() => silent.push(shard),
                 Err(error) => drop(unreachable.0.insert(shard, error)),
             }
         }
-        candidates.retain(|candidate| Some(candidate.key) >= floor);
+        page.leads.retain(|shard, _| !unreachable.0.contains_key(shard));
+        let floor = page.leads.values().filter_map(|lead| lead.floor).max();
+        let is_above = |candidate: &mut Candidate| Some(candidate.key) >= floor;
+        let mut candidates = Vec::from_iter(page.leads.values_mut().flat_map(|it| it.found.extract_if(.., is_above)));
         candidates.sort_unstable_by_key(|&candidate| Reverse(candidate));
         // Of a trace's revisions only the latest can be a result.
         candidates.dedup_by_key(|candidate| candidate.key);

@@ -3,7 +3,7 @@
 use regex_automata::meta::Regex;
 use regex_syntax::ParserBuilder;
 use regex_syntax::hir::literal::Extractor;
-use regex_syntax::hir::{Hir, Look};
+use regex_syntax::hir::{Dot, Hir, HirKind, Look};
 
 const MOST_COMPILED_BYTES: usize = 128 << 10;
 /// For each thread that uses the pattern.
@@ -31,8 +31,7 @@ impl Pattern {
         let literals = found.literals().filter(|_| found.is_exact());
         let literals = literals.map(|all| all.iter().map(|literal| literal.as_bytes().into()).collect());
         let limits = Regex::config().nfa_size_limit(Some(MOST_COMPILED_BYTES)).hybrid_cache_capacity(CACHE_BYTES);
-        let whole = Hir::concat(vec![Hir::look(Look::Start), body, Hir::look(Look::End)]);
-        let regex = Regex::builder().configure(limits).build_from_hir(&whole);
+        let regex = Regex::builder().configure(limits).build_from_hir(&anchored(body));
         let too_large = |_| format!("the pattern is too large: it may compile to {} KiB", MOST_COMPILED_BYTES >> 10);
         Ok(Self { regex: regex.map_err(too_large)?, literals })
     }
@@ -41,6 +40,25 @@ impl Pattern {
     pub fn matches(&self, text: &[u8]) -> bool {
         self.regex.is_match(text)
     }
+}
+
+/// The pattern for a whole value. A `.*` at either end takes the place of that anchor, so that `.*text.*` is a plain search for the
+/// text. As in Go, it then passes over bytes that are not UTF-8.
+fn anchored(body: Hir) -> Hir {
+    let is_anything = |part: &Hir| match part.kind() {
+        HirKind::Repetition(it) => (it.min, it.max) == (0, None) && *it.sub == Hir::dot(Dot::AnyChar),
+        _ => false,
+    };
+    let parts = if let HirKind::Concat(parts) = body.kind() { &parts[..] } else { std::slice::from_ref(&body) };
+    let (start, parts) = match parts {
+        [first, rest @ ..] if is_anything(first) && !rest.is_empty() => (Hir::empty(), rest),
+        _ => (Hir::look(Look::Start), parts),
+    };
+    let (parts, end) = match parts {
+        [rest @ .., last] if is_anything(last) => (rest, Hir::empty()),
+        _ => (parts, Hir::look(Look::End)),
+    };
+    Hir::concat([&[start], parts, &[end]].concat())
 }
 
 /// TraceQL's patterns are Go's, in which `\d`, `\s`, `\w` and `\b` know only ASCII.
@@ -60,4 +78,15 @@ fn with_ascii_classes(pattern: &str) -> String {
         }
     }
     out
+}
+
+#[test]
+fn a_pattern_matches_as_it_would_with_both_anchors() {
+    for pattern in [".*", ".*b", "b.*", ".*b.*", ".*?b.+", ".*.*", ".*a|b.*", "(?-s).*b.*", ".*^b$.*", "(?i).*B.*", ""]
+    {
+        let (quick, plain) = (Pattern::new(pattern).unwrap(), Regex::new(&format!("(?s)^(?:{pattern})$")).unwrap());
+        for text in ["", "a", "b", "ab", "bc", "abc", "a\nb", "b\n", "ébé"] {
+            assert_eq!(quick.matches(text.as_bytes()), plain.is_match(text), "{pattern} on {text:?}");
+        }
+    }
 }
