@@ -22,7 +22,7 @@ use crate::compress::{decompress, take_stream};
 use crate::listing::{self, Former, Head, Listing};
 use crate::rows::{self, Table, TermsGiven};
 use crate::section::{self, PackError};
-use crate::{format_2, format_6, spans, term, words};
+use crate::{fact, format_2, format_6, spans, term, words};
 
 /// A block whose spans take more than this as OTLP is corrupt. An item is at most 256 MiB, and its digits may double.
 pub(crate) const MOST_BYTES: usize = 1 << 30;
@@ -228,6 +228,26 @@ impl Block {
         };
         let spans = self.slot(slot)?.iter().map(group).collect::<Result<_, PackError>>()?;
         Ok(Content { evidence: self.entries.evidence(slot)?, spans })
+    }
+
+    /// Passes on the [key](crate::key_of) of each of these entries' facts at least once, and each key's least and greatest number.
+    /// It leaves out the sources whose hashes are in `given`, and adds the others'.
+    pub fn numbers(
+        &self,
+        slots: &[u32],
+        given: &mut HashSet<u64>,
+        each: &mut impl FnMut(u64, Option<f64>),
+    ) -> Result<(), PackError> {
+        let groups = slots.iter().map(|&slot| self.slot(slot)).collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
+        for &Group { source, .. } in groups.clone() {
+            if self.entries.source_hash(source).is_none_or(|hash| given.insert(hash)) {
+                fact::of_source(self.entries.source(source)?, &mut |subject, value| {
+                    rows::numbers::of_fact(subject, value, each)
+                });
+            }
+        }
+        self.table.numbers(groups.map(|group| group.rows.clone()), each);
+        Ok(())
     }
 
     /// Passes on the hash of each term of these entries, at least once. It makes OTLP of few spans or none.

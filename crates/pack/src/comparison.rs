@@ -176,7 +176,7 @@ impl Comparison {
 
 /// The number that a comparison by order takes an attribute's value for.
 #[inline]
-pub fn number_in(term: Term<'_>) -> Option<f64> {
+pub(crate) fn number_in(term: Term<'_>) -> Option<f64> {
     match term {
         // The same, without the slow conversion from 128 bits.
         Term::Integer(_, whole) => Some(whole as f64),

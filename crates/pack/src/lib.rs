@@ -41,13 +41,14 @@ pub mod term;
 mod words;
 
 pub use block::{Block, Content, Entries, Evidence};
-pub use comparison::{BadComparison, Comparison, number_in};
+pub use comparison::{BadComparison, Comparison};
 pub use compress::Effort;
 pub use directory::{Directory, Entry, Extent, Location, Part};
 pub use listing::full_names::Renaming;
 pub use note::{CLOCK_SLACK_NS, FILTER_BLOCK, Note, Outline, Verdict, filter_of, salted};
 pub use origin::LinkOrigin;
 pub use packer::{Item, Packer};
+pub use rows::numbers::key_of;
 pub use section::{PackError, VERSION, is_intact};
 pub use span_set::SpanSet;
 pub use templates::Templates;

@@ -164,35 +164,57 @@ fn code(number: usize) -> [u8; 2] {
 }
 
 /// The text that was encoded.
-pub fn decode(codes: &[u8], letters: &[u8]) -> Option<Vec<u8>> {
-    const UNNUMBERED: usize = NUMBERED_WORDS.next_power_of_two() - 1;
-    // Each word's place in the letters, above its length.
-    let mut words = vec![0; codes.len().min(UNNUMBERED) + 1];
-    let (mut text, mut len) = (vec![0; letters.len() + 4 * codes.len()], 0);
-    let (mut at, mut count, mut letters_used) = (0, 0, 0);
-    while at < codes.len() {
-        let [first, second] = padded(&codes[at..]).map(usize::from);
-        if first == VERBATIM.into() {
-            let mut rest = &codes[at + 1..];
-            let run = letters.get(letters_used..)?.get(..number::read(&mut rest)? as usize)?;
-            text.resize(text.len().max(len + run.len()), 0);
-            text[len..len + run.len()].copy_from_slice(run);
-            (at, len, letters_used) = (codes.len() - rest.len(), len + run.len(), letters_used + run.len());
-            continue;
+pub fn decode(mut codes: &[u8], letters: &[u8]) -> Option<Vec<u8>> {
+    let numbered = NUMBERED_WORDS.min(codes.len()).min(letters.len());
+    let (ample, mut text) = ([letters, &[0; 16]].concat(), Vec::with_capacity(letters.len() + 6 * codes.len()));
+    let mut decoder = Decoder { words: &mut vec![0; FIRST_SHORT + numbered + 1], count: FIRST_SHORT, next: 0 };
+    let mut room = [0; _];
+    while let Some((&first, mut rest)) = codes.split_first() {
+        if first == VERBATIM {
+            let run = letters.get(decoder.next >> 4..)?.get(..number::read(&mut rest)? as usize)?;
+            text.extend_from_slice(run);
+            (codes, decoder.next) = (rest, decoder.next + (run.len() << 4));
+        } else {
+            let (taken, len) = decoder.decode(&padded(codes), &ample, &mut room)?;
+            text.extend_from_slice(&room[..len]);
+            codes = codes.get(taken..)?;
         }
-        let (is_new, is_long) = (first < FIRST_SHORT, first >= FIRST_LONG);
-        let long = (first << 8 | second).wrapping_sub((FIRST_LONG << 8) - SHORT_WORDS);
-        let number = select_unpredictable(is_long, long, first.saturating_sub(FIRST_SHORT));
-        let known = *words.get(number)?;
-        let word = select_unpredictable(is_new, letters_used << 4 | first, known);
-        words[count.min(UNNUMBERED)] = word;
-        if text.len() < len + 16 {
-            text.resize(2 * len + 16, 0);
-        }
-        text[len..len + 16].copy_from_slice(&padded::<16>(letters.get(word >> 4..)?));
-        (count, letters_used) = (count + usize::from(is_new), letters_used + select_unpredictable(is_new, first, 0));
-        (at, len) = (at + 1 + usize::from(is_long), len + word % 16);
     }
-    text.truncate(len);
     Some(text)
+}
+
+struct Decoder<'a> {
+    /// By a word's number plus [`FIRST_SHORT`], its place in the letters above its length. The last is never read.
+    words: &'a mut [usize],
+    count: usize,
+    /// The place in the letters of the next new word, above a length of zero.
+    next: usize,
+}
+
+impl Decoder<'_> {
+    /// Decodes the codes that begin in a window, up to the first zero. Returns their length and that of their text.
+    #[inline(never)]
+    fn decode(
+        &mut self,
+        codes: &[u8; WINDOW + 1],
+        letters: &[u8],
+        room: &mut [u8; 16 * WINDOW + 16],
+    ) -> Option<(usize, usize)> {
+        let (words, mut count, mut next) = (&mut *self.words, self.count, self.next);
+        let (last, last_letter, mut at, mut len) = (words.len().checked_sub(1)?, letters.len().checked_sub(16)?, 0, 0);
+        while at < WINDOW && codes[at] != VERBATIM {
+            let (first, second) = (usize::from(codes[at]), usize::from(codes[at + 1]));
+            let (is_new, is_long) = (first < FIRST_SHORT, first >= FIRST_LONG);
+            let long = (first << 8 | second).wrapping_sub((FIRST_LONG << 8) - FIRST_LONG);
+            let word =
+                select_unpredictable(is_new, next + first, *words.get(select_unpredictable(is_long, long, first))?);
+            words[count.min(last)] = word;
+            let place = Some(word >> 4).filter(|&place| place <= last_letter)?;
+            room[len % (16 * WINDOW)..][..16].copy_from_slice(&letters[place..place + 16]);
+            (count, next) = (count + usize::from(is_new), select_unpredictable(is_new, next + (first << 4), next));
+            (at, len) = (at + 1 + usize::from(is_long), len + word % 16);
+        }
+        (self.count, self.next) = (count, next);
+        Some((at, len))
+    }
 }

@@ -8,30 +8,17 @@
 //! of them perhaps lowered: 0x32… has the steps 1, 2, 3, 31, 32 and so on. To ask for 0x25… or more, a search looks for 3, for
 //! 26, and so on: one step of each length.
 
-use std::cell::RefCell;
 use std::cmp::Ordering;
 
-use backtrail_pack::fact::{Intrinsic, Subject, Value};
-use backtrail_pack::probe::{Probe, Prober};
-use backtrail_pack::term::Term;
-use backtrail_pack::{Block, PackError, number_in};
+use backtrail_pack::fact::Subject;
+use backtrail_pack::{Block, PackError, key_of};
 use foldhash::{HashMap, HashSet};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// With more keys than this, as when keys hold IDs, nothing is ruled out.
 const MOST_KEYS: usize = 4096;
 /// From here on, a double cannot tell neighbouring whole numbers from each other.
 const INEXACT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
-/// Stands for the key of a span's duration.
-const DURATION: u64 = 0x2545_f491_4f6c_dd1d;
-
-/// Part of the term index's format, as are the levels and their steps.
-fn key_of(subject: Subject<'_>) -> Option<u64> {
-    match subject {
-        Subject::Attribute(_, key) => Some(xxh3_64(key)),
-        Subject::Intrinsic(intrinsic) => (intrinsic == Intrinsic::Duration).then_some(DURATION),
-    }
-}
 
 /// The lowest level that is not under the number. No number has level zero.
 #[inline]
@@ -42,7 +29,7 @@ fn level_over(number: f64) -> u32 {
     if bits >> 31 == 1 { !bits } else { bits | 1 << 31 }
 }
 
-/// A step whose digits are the level's, without its last `shift` bits.
+/// The hash of a step that leaves out a level's last `shift` bits. It is part of the term index's format.
 fn step(key: u64, is_negated: bool, shift: u32, digits: u32) -> u64 {
     xxh3_64_with_seed(&(u64::from(digits) << 8 | u64::from(shift) << 1 | u64::from(is_negated)).to_le_bytes(), key)
 }
@@ -97,17 +84,7 @@ impl Extremes {
 
     /// Takes in these entries of a block. `sources` has the hashes of the sources that have been taken in.
     pub fn add(&mut self, block: &Block, slots: &[u32], sources: &mut HashSet<u64>) -> Result<(), PackError> {
-        let noting = Noting(RefCell::new(self));
-        let (prober, mut rows) = (Prober::new(&noting), Prober::new(&noting).in_block(block));
-        for &slot in slots {
-            for group in rows.groups(slot)? {
-                if group.source_hash().is_none_or(|hash| sources.insert(hash)) {
-                    prober.source(group.source()?);
-                }
-                rows.spans(group, &mut |_, ()| {});
-            }
-        }
-        Ok(())
+        block.numbers(slots, sources, &mut |key, number| self.note(key, number))
     }
 
     /// Notes that some of the traces' spans were not taken in.
@@ -147,23 +124,6 @@ impl Extremes {
         }
         if !self.is_partial {
             each(Self::MARK);
-        }
-    }
-}
-
-struct Noting<'a>(RefCell<&'a mut Extremes>);
-
-impl Probe for Noting<'_> {
-    type Marks = ();
-
-    fn wants(&self, subject: Subject<'_>) -> bool {
-        matches!(subject, Subject::Attribute(..) | Subject::Intrinsic(Intrinsic::Duration))
-    }
-
-    #[inline]
-    fn mark(&self, subject: Subject<'_>, value: Value<'_>, (): &mut ()) {
-        if let Some(key) = key_of(subject) {
-            self.0.borrow_mut().note(key, number_in(Term::attribute(&[], value)));
         }
     }
 }

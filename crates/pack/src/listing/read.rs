@@ -20,8 +20,8 @@ pub struct Listing {
     codes: Vec<u8>,
     noise: Vec<u8>,
     first_start: u64,
-    /// These two are places in the text.
-    patterns: Vec<Range<usize>>,
+    /// These two are places in the text. Each pattern has its hash.
+    patterns: Vec<(Range<usize>, OnceLock<u64>)>,
     names: Vec<Range<usize>>,
     /// Each with its pattern's number.
     sources: Vec<(usize, OnceLock<Option<Arc<Source>>>)>,
@@ -61,7 +61,8 @@ impl Listing {
     pub fn new(format: u8, text: Vec<u8>, codes: Vec<u8>, noise: &mut &[u8]) -> Option<Self> {
         let (rest, (mut names, mut sources, mut entries)) = (&mut &text[..], <(Vec<_>, Vec<_>, Vec<_>)>::default());
         let first_start = read_varint(rest)?;
-        let patterns = (0..number(rest)?).map(|_| sized_place(&text, rest)).collect::<Option<_>>()?;
+        let patterns =
+            (0..number(rest)?).map(|_| Some((sized_place(&text, rest)?, OnceLock::new()))).collect::<Option<_>>()?;
         for _ in 0..number(rest)? {
             sources.push((number(rest)? as usize, OnceLock::new()));
             let start = text.len() - rest.len();
@@ -92,7 +93,7 @@ impl Listing {
     pub fn source(&self, number: u32) -> Option<&Arc<Source>> {
         let (pattern, source) = self.sources.get(number as usize)?;
         let read = || {
-            let pattern = &self.text[self.patterns.get(*pattern)?.clone()];
+            let pattern = &self.text[self.patterns.get(*pattern)?.0.clone()];
             let bytes = sources::fill(pattern, &self.text[self.names[number as usize].clone()])?;
             Some(Arc::new(section::take(self.format, &bytes).ok()?.0))
         };
@@ -100,8 +101,9 @@ impl Listing {
     }
 
     pub fn source_hash(&self, number: u32) -> Option<u64> {
-        let pattern = &self.text[self.patterns.get(self.sources.get(number as usize)?.0)?.clone()];
-        Some(xxh3_64_with_seed(&self.text[self.names[number as usize].clone()], xxh3_64(pattern)))
+        let (place, hash) = self.patterns.get(self.sources.get(number as usize)?.0)?;
+        let pattern = *hash.get_or_init(|| xxh3_64(&self.text[place.clone()]));
+        Some(xxh3_64_with_seed(&self.text[self.names[number as usize].clone()], pattern))
     }
 
     /// Passes on an entry's groups, appends its heads, and returns its echoes.

@@ -22,6 +22,7 @@
 //! where a statement is cut all store that statement once.
 
 mod layout;
+pub mod numbers;
 mod probe;
 mod read;
 mod strings;

@@ -111,25 +111,23 @@ impl<M: Copy + Default> Plans<M> {
                 each(place, marks);
                 continue;
             }
-            let mut with = |fields: &[(u32, Field)], first_cell: u32, mut marks: M| {
+            let mut add = |fields: &[(u32, Field)], first_cell: u32, marks: &mut M| {
                 for &(number, field) in fields {
                     let cell: Cell = table.cells[(first_cell + number) as usize];
-                    let mark =
-                        &mut |subject: Subject<'_>, value: Value<'_>| prober.probe.mark(subject, value, &mut marks);
+                    let mark = &mut |subject: Subject<'_>, value: Value<'_>| prober.probe.mark(subject, value, marks);
                     facts(layout.template.slot(field.place.into()), table.whole(cell, scratch), mark);
                 }
-                marks
             };
-            let constant = *by_template[span.template as usize].get_or_insert_with(|| {
-                let mut marks = with(&plan.constants, definition.first_cell, M::default());
+            let mut marks = *by_template[span.template as usize].get_or_insert_with(|| {
+                let mut marks = M::default();
+                add(&plan.constants, definition.first_cell, &mut marks);
                 if prober.costly.failed {
                     prober.probe.mark(Intrinsic::Failed.into(), Value::Boolean(false), &mut marks);
                 }
                 marks
             });
-            let mut marks = with(&plan.variables, span.first_cell, constant);
-            let [id, parent, start_unix_ns, end_unix_ns] = span.head;
-            let place = Place { id: id.swap_bytes(), parent: parent.swap_bytes(), start_unix_ns, end_unix_ns };
+            add(&plan.variables, span.first_cell, &mut marks);
+            let place = span.place();
             place.facts(prober.costly, &mut |subject, value| prober.probe.mark(subject, value, &mut marks));
             each(place, marks);
         }

@@ -21,7 +21,8 @@ struct Reader<'a> {
     all_noise: &'a [u8],
     /// The part of it that is unread.
     noise: &'a [u8],
-    strings: Vec<Cell>,
+    /// The start and length of each in `text`.
+    strings: Vec<(u32, u32)>,
     text: Vec<u8>,
     heads: &'a [Head],
     /// About the length as OTLP of all that has been read.
@@ -33,7 +34,7 @@ pub fn read(shape: &[u8], new_text: &[u8], noise: &[u8], heads: &[Head], otlp: B
     let (strings, text) = (Vec::with_capacity(shape.len() / 8), Vec::with_capacity(2 * new_text.len()));
     let mut reader = Reader { shape, new_text, all_noise: noise, noise, strings, text, heads, size: 0 };
     let (mut table, mut plain_end) = (Table { otlp, ..Table::default() }, 0);
-    table.cells.reserve(shape.len().min(noise.len()));
+    table.cells.reserve(shape.len());
     table.rows.reserve(heads.len());
     while !reader.shape.is_empty() {
         let content = match read_varint(&mut reader.shape)? {
@@ -148,25 +149,32 @@ impl<'a> Reader<'a> {
         Some(Cell { header: code.try_into().ok()?, packed_at, ..prefix })
     }
 
+    #[inline(always)]
     fn string(&mut self) -> Option<Cell> {
         let code = read_varint(&mut self.shape)?;
         self.string_with(code)
     }
 
-    #[inline]
+    #[inline(always)]
     fn string_with(&mut self, code: u64) -> Option<Cell> {
-        if code != code::NEW_STRING {
-            return self.strings.get((code.checked_sub(code::KNOWN_STRING)? / 2) as usize).copied();
-        }
+        let (start, len) = match code {
+            code::NEW_STRING => self.new_string()?,
+            _ => *self.strings.get((code.checked_sub(code::KNOWN_STRING)? / 2) as usize)?,
+        };
+        Some(Cell { start, len, ..Cell::default() })
+    }
+
+    #[inline(always)]
+    fn new_string(&mut self) -> Option<(u32, u32)> {
         let (start, header) = (self.text.len(), read_varint(&mut self.shape)?);
         if header % 2 == 1 {
-            let base = *self.strings.get(number::read(&mut self.noise)? as usize)?;
-            let kept = number::read(&mut self.noise).filter(|&kept| kept <= base.len.into())?;
-            self.text.extend_from_within(base.start as usize..base.start as usize + kept as usize);
+            let (base, len) = *self.strings.get(number::read(&mut self.noise)? as usize)?;
+            let kept = number::read(&mut self.noise).filter(|&kept| kept <= len.into())?;
+            self.text.extend_from_within(base as usize..base as usize + kept as usize);
         }
         self.text.extend_from_slice(self.new_text.split_off(..(header / 2) as usize)?);
-        let cell = Cell { start: start as u32, len: (self.text.len() - start) as u32, ..Cell::default() };
-        self.strings.push(cell);
-        (self.text.len() <= MOST_BYTES).then_some(cell)
+        let string = (start as u32, (self.text.len() - start) as u32);
+        self.strings.push(string);
+        (self.text.len() <= MOST_BYTES).then_some(string)
     }
 }

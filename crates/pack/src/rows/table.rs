@@ -8,6 +8,7 @@ use backtrail_span::Text;
 use bytes::Bytes;
 
 use super::layout::{Field, Layout};
+use crate::fact::Place;
 use crate::term;
 
 #[derive(Debug, Default)]
@@ -43,6 +44,14 @@ pub(super) struct Span {
     pub first_cell: u32,
     /// As [`backtrail_span::Template::assemble`] takes it.
     pub head: [u64; 4],
+}
+
+impl Span {
+    #[inline]
+    pub fn place(self) -> Place {
+        let [id, parent, start_unix_ns, end_unix_ns] = self.head;
+        Place { id: id.swap_bytes(), parent: parent.swap_bytes(), start_unix_ns, end_unix_ns }
+    }
 }
 
 /// A template.
@@ -95,7 +104,7 @@ impl Table {
     }
 
     #[inline(always)]
-    fn content(&self, cell: Cell) -> (&[u8], Text<'_>) {
+    pub(super) fn content(&self, cell: Cell) -> (&[u8], Text<'_>) {
         let digits = Text::take_after(cell.header.into(), &mut &self.noise[cell.packed_at as usize..]);
         (&self.text[cell.start as usize..][..cell.len as usize], digits.expect("the cell was checked as it was read"))
     }
