@@ -59,5 +59,7 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<&[u8]>, Damage)| {
     let (checksum, content) = section.split_at_mut(8);
     changes.into_iter().for_each(|(place, byte)| content[1 + usize::from(place) % (content.len() - 1)] = byte);
     checksum.copy_from_slice(&xxhash_rust::xxh3::xxh3_64(content).to_le_bytes());
-    let _ = Block::open(&section).map(|block| (block.entry(0), block.terms([0], &mut drop)));
+    let _ = Block::open(&section).map(|block| {
+        (block.entry(0), block.terms([0], &mut drop), block.numbers(&[0], &mut <_>::default(), &mut |_, _| {}))
+    });
 });

@@ -25,6 +25,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let matched = query.matched((trace, &evidence), &spans, 3);
     let terms = Terms { query: Some(query), ..Terms::default() };
     terms.hashes();
+    terms.reaches();
     let seen = terms.examine(&Content { evidence: None, spans }, terms.examine_evidence(trace, &evidence).unwrap());
     assert!(!is_sound || terms.conclude(&seen) == (matched.count > 0));
 });
