@@ -24,12 +24,15 @@ const QUEUE_LIMIT: Duration = Duration::from_secs(1);
 const SCANS_AT_ONCE: usize = 4;
 /// The traces that are being read at once. Other nodes serve such a read on the threads that serve reads by ID.
 const READS_AT_ONCE: usize = 32;
+/// The runs of blocks or directories that are being read at once. They share the disk with the log's writes.
+const BULK_READS_AT_ONCE: usize = 4;
 
 pub(crate) struct Scheduler {
     threads: Handle,
     searches: Semaphore,
     scans: Semaphore,
     reads: Semaphore,
+    bulk_reads: Semaphore,
 }
 
 /// The right to run one search.
@@ -69,8 +72,9 @@ impl Allowance {
 
 impl Scheduler {
     pub fn new(threads: Handle) -> Self {
-        let [searches, scans, reads] = [SEARCHES_AT_ONCE, SCANS_AT_ONCE, READS_AT_ONCE].map(Semaphore::new);
-        Self { threads, searches, scans, reads }
+        let [searches, scans, reads, bulk_reads] =
+            [SEARCHES_AT_ONCE, SCANS_AT_ONCE, READS_AT_ONCE, BULK_READS_AT_ONCE].map(Semaphore::new);
+        Self { threads, searches, scans, reads, bulk_reads }
     }
 
     /// Runs work on the searches' threads. Dropping the future stops it.
@@ -89,6 +93,12 @@ impl Scheduler {
     /// Waits for the caller's turn, and then reads one trace.
     pub(super) async fn read<T>(&self, read: impl Future<Output = T>) -> T {
         let _turn = self.reads.acquire().await;
+        read.await
+    }
+
+    /// Waits for the caller's turn, and then reads many parts of the log.
+    pub(super) async fn read_in_bulk<T>(&self, read: impl Future<Output = T>) -> T {
+        let _turn = self.bulk_reads.acquire().await;
         read.await
     }
 }

@@ -74,10 +74,10 @@ impl<'a> Sifter<'a> {
 
     /// For each candidate, whether it meets the terms, apart from their `cause`. `None` where only a read can tell.
     pub async fn test(&mut self, candidates: &[Candidate]) -> Vec<Option<bool>> {
-        let (scheduler, reply_at) = (&self.allowance.scheduler, self.allowance.reply_at());
+        let reply_at = self.allowance.reply_at();
         let testing = async {
             let sieve = self.sieve.take()?;
-            let (trials, blocks) = scheduler.read(self.locate(candidates)).await;
+            let (trials, blocks) = self.locate(candidates).await;
             self.examine(sieve, trials, blocks).await
         };
         let outcomes = tokio::time::timeout_at(reply_at.into(), testing).await.ok().flatten();
@@ -103,7 +103,8 @@ impl<'a> Sifter<'a> {
             }
         }
         let traces = Vec::from_iter(others.iter().map(|&place| candidates[place].key.trace));
-        for (place, revisions) in others.into_iter().zip(self.reader.revisions(&traces).await) {
+        let histories = self.allowance.scheduler.read(self.reader.revisions(&traces)).await;
+        for (place, revisions) in others.into_iter().zip(histories) {
             let (candidate, revisions) = (candidates[place], revisions.unwrap_or_default());
             let Some(revisions) = candidate.and_later(&revisions).map(|it| &revisions[..=it.start]) else { continue };
             let entries = Vec::from_iter(revisions.iter().flat_map(Revision::entries).take(MOST_ENTRIES + 1));
@@ -126,8 +127,8 @@ impl<'a> Sifter<'a> {
         let mut seals = HashMap::with_capacity_and_hasher(candidates.len(), <_>::default());
         let runs = positions.chunk_by(|one, next| one + 1 == *next);
         for run in Vec::from_iter(runs.flat_map(|run| run.chunks(COMMITS_AT_ONCE))) {
-            let commits = self.store.commits(self.shard, run[0].saturating_sub(1), run.len()).await;
-            for commit in commits.unwrap_or_default() {
+            let commits = self.store.commits(self.shard, run[0].saturating_sub(1), run.len());
+            for commit in self.allowance.scheduler.read_in_bulk(commits).await.unwrap_or_default() {
                 let position = commit.position;
                 let lone = commit.seals().unwrap_or_default().into_iter().map(|(entry, _)| entry);
                 let lone = lone.filter(|entry| entry.part == Part::Seal { base: 0, chunks: 0 });
@@ -154,7 +155,7 @@ impl<'a> Sifter<'a> {
             }
             batch.reverse();
             let entries = Vec::from_iter(batch.iter().map(|&(entry, _)| entry));
-            let (read, allowance) = (self.allowance.scheduler.read(self.read(&entries)).await, self.allowance.clone());
+            let (read, allowance) = (self.read(&entries).await, self.allowance.clone());
             (sieve, trials) = blocking(move || {
                 allowance.scan(|| {
                     for (bytes, (_, exhibits)) in read.into_iter().zip(batch).rev() {
@@ -172,9 +173,13 @@ impl<'a> Sifter<'a> {
 
     /// The blocks of these entries, of which the moved ones come first.
     async fn read(&self, entries: &[Stored]) -> Vec<Option<bytes::Bytes>> {
+        let scheduler = &self.allowance.scheduler;
         let (moved, logged) = entries.split_at(entries.partition_point(|entry| entry.part().is_some()));
         let parts = Vec::from_iter(logged.iter().map(|entry| (entry.position, entry.location.block)));
-        let moved = join_all(Vec::from_iter(moved.iter().map(|entry| entry.block(self.store, self.shard)))).await;
-        moved.into_iter().chain(self.store.read_once(self.shard, &parts).await).map(Result::ok).collect()
+        let moved =
+            join_all(Vec::from_iter(moved.iter().map(|entry| scheduler.read(entry.block(self.store, self.shard)))))
+                .await;
+        let logged = scheduler.read_in_bulk(self.store.read_once(self.shard, &parts)).await;
+        moved.into_iter().chain(logged).map(Result::ok).collect()
     }
 }
