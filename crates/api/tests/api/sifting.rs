@@ -14,6 +14,9 @@ use crate::search::{all_pages, files, ids};
 use crate::support::*;
 use crate::term_index::{HOUR_US, fill_segment, index, traces};
 
+/// Whether a trace matches, given the `rows` of its spans.
+type Model<'a> = &'a dyn Fn(&[i64]) -> bool;
+
 /// A span whose `rows` is the number: as an integer, as a double or as text.
 fn with_rows(id: u64, rows: i64) -> SpanGroup {
     let value = [IntValue(rows), DoubleValue(rows as f64), StringValue(rows.to_string())];
@@ -74,7 +77,7 @@ async fn random_filters_find_what_a_model_finds_whether_rows_are_sifted_measured
     let mut check = async |node: &Node| {
         for _ in 0..4 {
             let (n, is_number) = (1000 - (1 << random.random_range(0..7)), |rows: i64| rows.rem_euclid(3) < 2);
-            let cases: [(String, &dyn Fn(&[i64]) -> bool); 5] = [
+            let cases: [(String, Model<'_>); 5] = [
                 (format!("attribute=rows>={n}"), &|all| all.iter().any(|&rows| rows >= n)),
                 (format!("attribute=rows<-{n}"), &|all| all.iter().any(|&rows| rows < -n)),
                 (format!("attribute=rows>{n}&attribute=rows^=-"), &|all| {
