@@ -1,8 +1,6 @@
 # Moving old traces to a bucket
 
-**State.** The move, reads and searches of moved traces, retention by class and the deletion of expired objects are built. Only tests
-reach them, through `backtrail_store::Config::bucket`. No flag offers them, and no S3 client is compiled in.
-[What is not built](#what-is-not-built) lists what must come first.
+[The manual](../docs/bucket.md) says what a bucket gives. [What is not built](#what-is-not-built) lists what still keeps it from a month at the default rate.
 
 ## The problem
 
@@ -29,7 +27,12 @@ seal of a moved ID starts a *sequel*, which a read numbers after the moved revis
 | No body is deleted before its head has moved. | Step 4 asks every shard's leader. | `a_body_stays…` |
 | Refusals, and a restore's doubt, last for the longest retention. | A part of refusals; `Moved::refoundings` | `a_refusal_lasts…`, `a_restored_store…` |
 | An outage stops no fresh trace, and denies no old one. | Replicas keep the parts' ID lists on their own disks. | `an_absent_or_silent_bucket…`, `each_damaged_or_missing_object…` |
-| Neither a rollback nor a trial deletes a live object. | An object is deleted by its age, and only by its writer's cluster. | `a_trial_restore…`. No test rolls disks back. |
+| Neither a rollback nor a trial deletes a live object. | An object is deleted by its age, and only by its writer's cluster or one that has replaced it. | `a_trial_restore…`, `disks_that_go_back…` |
+| The bucket that has a trace is not the leader's alone. | Most voters must find the manifest in their own. | `nothing_moves_to_a_bucket_that_only…`, `a_node_refuses_a_folder…` |
+| A trace that is being watched stays where it can be revised. | It moves only after two quiet minutes. | `a_trace_moves_only_once…` |
+| A trace that no replica can read stops no move, and is not denied. | Its position joins the refoundings. | `a_trace_that_no_replica_can_read…` |
+| A kept trace never expires. | An expiry commits under the lock that a mark takes. The log's horizon stops before it. | `a_kept_trace_outlives…` |
+| A deleted trace stays deleted. | Parts are overwritten, and the bucket lists the IDs. | `a_deleted_trace_is_hidden…`, `a_deletion_outlasts…` |
 
 ## What the first design had, and why it went
 
@@ -39,6 +42,38 @@ seal of a moved ID starts a *sequel*, which a read numbers after the moved revis
 | Rulings applied at the move, and an `unverified` last revision for a trace that is still watched | Parts hold bare seals, and reads apply decrees as for the log | The extra revision changed an answer at the move. And after a store outage of two hours, every trace is due just as the queued rulings arrive. |
 | Publish each manifest's name, and delete what it has not named for a day | Delete an hour's folder once its class's retention has passed | Deleting by name needs a rule for rolled-back disks. Deleting by age needs none, and collects the objects of failed moves too. Publishing is then needed only to restore from the bucket. |
 | ID runs outlive their parts, to say `expired` | The log's index says it, as today | It keeps a key for two retentions already. That costs disk: see below. |
+
+## Keeping and deleting
+
+A *mark* is a log entry. Every base holds all of a shard's marks, so none depends on a move, and both work while the bucket is away.
+
+| To keep a trace | Verdict |
+| --- | --- |
+| Copy it when it is marked | A trace in the log can still be revised, and the request would need the bucket. |
+| Spare its whole part | It keeps 100 MB of other traces past their retention. |
+| **Copy it out when its part expires** | Chosen. Until then a kept trace costs only its mark. |
+
+| To delete a trace | Verdict |
+| --- | --- |
+| Write a new part, and delete the old one | The first plan. Every earlier backup names the old part, so one deletion would cost a restore that part's other 26,000 traces. |
+| Repack the block in its place | The new block is not sure to fit. |
+| **Zero the block, append a copy without the trace, and leave a redirect** | Chosen. Every manifest stays right, and no restore can bring the content back. A read of such a block takes a third request. |
+
+A failed move leaves a part that nothing names, and it may hold the trace too. So a part ends with a copy of its guide, and an erasure reads that from each unnamed object.
+An overwrite is the only write that can harm a confirmed trace. It is made from two equal downloads, only if the object is unchanged (`If-Match`), and is read back.
+
+A store without a bucket refuses both. It could hide a trace, but its log cannot give up the bytes.
+
+## What is assumed of S3
+
+| Assumption | Checked |
+| --- | --- |
+| A missing object gives 404, and only with `s3:ListBucket` | Amazon's reference for HeadObject, and on SeaweedFS |
+| An upload with a stale `If-Match` fails | On SeaweedFS only |
+| A read sees the last upload | Not relied on for safety: each upload is read back, and each read is checked. |
+
+No test has run against Amazon, over TLS, or with a role's keys. The library's HTTP client would have added a second `reqwest` and a second crypto library, so `http.rs` lends it ours.
+Without keys the library asks the machine's metadata service. A node refuses to start instead, unless it is given that address.
 
 ## The model
 
@@ -70,29 +105,18 @@ A read by ID takes two requests to the bucket, one after the other, which a test
 - **After a restart, a trace that was stored after a restore had `maybe_lost_revisions`.** The restore's date was taken from `Moved` only as that entry was applied, and a saved
   index spares a replica that. The test that compares answers showed it.
 
+- **Late work was dropped.** Every store test passed, but the lab's `outliving-horizon` and `queues` failed with `--move-after 1s`. A coordinator finds no prior for a moved trace, and drops
+  work that has no trigger of its own. The design had assumed that it would seal a sequel. With the default hour that needs a long request or a store outage, after which every trace is due at once.
+  So a trace now moves only after two quiet minutes in which its shard had a leader. That does not cover a visit that hangs for an hour and then ends.
+
 ## What is not built
 
-In the order in which to do it. The first five block a flag.
-
-1. **The ID lists do not scale.** A replica holds every guide in memory, 8 B a trace, and searches each part's in turn. The log's index also keeps each
-   moved key for two retentions, and a rebuild copies those. Merge guides by day into files that are mapped, keep them after their parts expire, and let
-   the index forget moved keys. The moved decrees are all in memory too, and each move that has one reads them all again.
-2. **A void entry stops its shard's moving** until it expires, and so does a block that is damaged on every replica. Give such traces a card that says
-   `maybe_lost`, and keep the position as `Moved::refoundings` does. A trace whose chunk was lost with the start of a restored log reads `expired` after a move, not `maybe_lost`.
-3. **Forwarding.** A node with both a bucket and `--forward-to` refuses to start. A move must wait until `forwarded` has passed each of its traces' last seals,
-   unless the disk is 75% full, and the forwarder must read only the log.
-4. **The ledger.** A moved refusal is not overturned by a later commit, and a new refusal of a moved trace is filed as if it were not stored. `file_refusals`
-   and `refusals_of` need the shelf. `salvage` does not hand over what a lone node has moved.
-5. **S3, and the flags.** Use `object_store`'s features `aws-base`, `reqwest` and `ring`, since `aws` brings in a second crypto library. Without keys its S3 builder asks
-   the instance's metadata address, so a test must always give keys. Record the bucket in the layout, so that a node with another one or none refuses to start; today it gives 503.
-   Run the cluster tests against SeaweedFS. A copy of the data folders that runs beside the original has the same cluster ID, and with a shorter retention would delete its objects.
-6. **Searches of many parts.** Each part costs one request for each term, 32 parts at a time. Merge the pages of terms by hour and by day, and put counts of kinds in the manifest.
-   One damaged part ends its shard's search at that time, and the answer says so. Each stay of a trace is listed and counted by itself, so a search whose conditions are met only by two stays together misses it.
-7. **Moving in a storm.** Repacking runs at the searches' priority, but one move of at most 128 MB runs at a time for each shard, in memory, and is read back whole. Hashing runs on Raft's threads.
-8. **`expires_at`.** It is the first commit plus the retention of the last seal's class. A part expires with its youngest trace, so up to ten minutes late. A class's retention applies only once a trace has moved.
-9. **Keeping.** Commit a mark that `Moved` and the base carry. At its part's expiry, repack the trace under the prefix `kept`, which no sweep lists.
-10. **Deleting.** Commit the ID, and hide it at once. Move the log through its last entry, leaving it out. Rewrite its part with `Listing::omitted` as the first step, and delete
-    the old object by name. Keep the deleted IDs in the manifest and under a prefix of their own, which a restore reads.
-11. **Restoring from the bucket alone.** After each `Moved`, write it to `OWNER/latest/GENERATION-POSITION`, and upload the fleet's snapshot. A restore makes each shard a base with that `Moved`,
-    and refounds. `stores backup` works today, and holds only the log. A restored cluster never deletes the objects that it inherits.
-12. A fuzz target for `terms::holders`, metrics and an alert for the age of the oldest unmoved entry, the manual, and the sizing table.
+1. **Revising a moved trace.** The store would have to serve a prior from a part, with its skeleton, and take a seal whose base has moved. That would also end sequels, and their double counts.
+2. **The ID lists do not scale.** A replica holds every guide in memory. The log's index also keeps each moved key for two retentions, and a rebuild copies those, which takes hours at the default rate.
+   Merge guides into sorted files with a checksum for each page, keep them after their parts expire, and let the index forget moved keys. The moved decrees are all in memory too, and a kept trace keeps every later one.
+3. **The manifest is written whole at each move,** at about 130 B a part. At the default rate a shard moves every 20 s, so a month's manifest would be 50 MB. Store closed runs of listings as objects of their own.
+4. **Searches of many parts.** Each part costs one request for each term, 32 parts at a time. Merge the pages of terms by hour and by day, and put counts of kinds in the manifest.
+   One damaged part ends its shard's search at that time, and the answer says so.
+5. **The ledger.** A moved refusal is not overturned by a later commit. Its card would need the whole `Filed`, and the tally would then wait for the bucket.
+6. A ruling on a trace that has left the log is not forwarded. A lone node that was rolled back hands over only its log, and says so. A trace whose chunk was lost with the start of a restored log reads `expired` after a move, not `maybe_lost`.
+7. There is no list of the kept traces.

@@ -59,6 +59,7 @@ tests:
       - {series: 'backtrail_store_forward_expired_revisions_total', values: 0+1x30}
       - {series: 'backtrail_store_forward_abandoned_revisions_total', values: 0+0x30}
       - {series: 'backtrail_store_forward_lag_seconds', values: 0+60x30}
+      - {series: 'backtrail_store_bucket_overdue_seconds{shard="0"}', values: 3000+60x30}
       - {series: 'up{job="backtrail-stores"}', values: 0+0x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -79,6 +80,7 @@ tests:
           - {labels: '{alertname="BacktrailZoneCannotBeLost"}', value: 1}
           - {labels: '{alertname="BacktrailShardStalled"}', value: 1}
           - {labels: '{alertname="BacktrailDiskFilling"}', value: 1}
+          - {labels: '{alertname="BacktrailBucketBehind"}', value: 1}
           - {labels: '{alertname="BacktrailDiskDamaged"}', value: 1}
           - {labels: '{alertname="BacktrailStoreDisagrees"}', value: 1}
           - {labels: '{alertname="BacktrailNodeDown"}', value: 1}

@@ -99,6 +99,10 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its disk."}
+      - alert: BacktrailBucketBehind
+        expr: max by (instance) (backtrail_store_bucket_overdue_seconds) > 3600
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind with its bucket."}
       - alert: BacktrailDiskDamaged
         expr: >-
           increase(backtrail_store_repairs_total[1h]) + increase(backtrail_store_failed_repairs_total[1h]) > 0

@@ -168,6 +168,7 @@ impl Summary {
 pub(crate) struct Head<'a> {
     #[serde(flatten)]
     summary: Summary,
+    expires_at: Option<String>,
     as_of: Option<String>,
     watched_until: Option<String>,
     gaps: Vec<ShownGap<'a>>,
@@ -235,6 +236,7 @@ impl<'a> Head<'a> {
         let known = |unix_us: u64| (unix_us != 0).then(|| time_us(unix_us));
         Self {
             summary: Summary::of(opened),
+            expires_at: opened.expires_unix_us.map(time_us),
             as_of: known(opened.evidence.as_of_unix_us),
             watched_until: known(opened.evidence.watched_until_unix_us),
             gaps: opened.evidence.gaps.iter().map(gap).collect(),

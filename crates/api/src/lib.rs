@@ -16,6 +16,7 @@ mod head;
 mod inventory;
 mod json;
 mod keep;
+mod lifetime;
 mod moved;
 mod old_names;
 mod otlp;
@@ -42,7 +43,7 @@ use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::middleware::{from_fn, from_fn_with_state};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post, put};
 use backtrail_node::Metrics;
 use bytes::Bytes;
 pub use config::Config;
@@ -51,13 +52,13 @@ pub use fleet::SILENT_AFTER_MS;
 pub use forward::Config as Forwarding;
 use futures::future::OptionFuture;
 pub use inventory::Declaration;
-pub use moved::{MovedTraces, Whole};
+pub use moved::{MovedTraces, Repacked, Whole};
 pub use params::time_ns;
 pub use rates::Rates;
 pub use search::SearchBytes;
 pub use store::{
-    Absence, BlindSpots, Commit, Fleet, FleetHost, Glance, Losses, Replica, Revision, Ruled, Store, Stored, Stretch,
-    Unavailable,
+    Absence, BlindSpots, Commit, Fleet, FleetHost, Glance, Lifetime, Losses, Replica, Retentions, Revision, Ruled,
+    Store, Stored, Stretch, Unavailable,
 };
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -114,7 +115,7 @@ impl Api {
     /// Every route but `/metrics` and `/ready`.
     pub fn router(&self) -> Router {
         let searches = Router::new()
-            .route("/api/v1/traces", get(search::search))
+            .route("/api/v1/traces", get(search::search).delete(lifetime::delete_matching))
             .route("/api/v1/kinds", get(search::kinds))
             .route("/api/v1/breakdown", get(search::breakdown))
             .route("/api/v1/traces/{id}/comparison", get(comparison::compare))
@@ -138,6 +139,8 @@ impl Api {
             .route("/api/v1/thresholds/news", get(thresholds::news))
             .route("/api/v1/cluster", get(fleet::cluster))
             .route("/api/v1/forwarding", get(forward::status))
+            .route("/api/v1/traces/{id}", delete(lifetime::delete))
+            .route("/api/v1/traces/{id}/keep", put(lifetime::keep).delete(lifetime::release))
             .route_layer(from_fn_with_state(self.clone(), error::without_parameters))
             .route("/api/v1/traces/{id}", get(traces::trace))
             .route("/api/v1/traces/{id}/outline", get(traces::outline))

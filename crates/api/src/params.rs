@@ -36,6 +36,10 @@ impl Params {
         self.pairs.iter().any(|(name, _)| name.starts_with(prefix))
     }
 
+    pub fn has_name_but(&self, names: &[&str]) -> bool {
+        self.pairs.iter().any(|(name, _)| !names.contains(&&**name))
+    }
+
     pub fn all(&mut self, name: &str) -> Vec<String> {
         self.pairs.extract_if(.., |(key, _)| key == name).map(|(_, value)| value).collect()
     }

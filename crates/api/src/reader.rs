@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::ready;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use backtrail_model::{Category, HostId, Source, SpanGroup, Text, TraceId};
 pub(crate) use backtrail_node::blocking;
@@ -22,7 +22,7 @@ use crate::error::Failure;
 use crate::json::time_us;
 use crate::moved;
 use crate::old_names::OldNames;
-use crate::{Absence, BlindSpots, Revision, Store, Stored, Stretch, Unavailable};
+use crate::{Absence, BlindSpots, Retentions, Revision, Store, Stored, Stretch, Unavailable};
 
 /// Work on more bytes than this leaves the threads that the store's replication shares.
 const INLINE_BYTES: usize = 128 << 10;
@@ -67,6 +67,7 @@ pub(crate) struct Reader {
     /// The node's [`LARGE_LOADS`].
     large_loads: Arc<Semaphore>,
     old_names: Arc<OldNames>,
+    retentions: Arc<OnceLock<Retentions>>,
 }
 
 /// One revision, with its seal loaded.
@@ -83,6 +84,8 @@ pub(crate) struct Opened {
     pub outline: Outline,
     /// What its cause waited for, once [looked up](Self::with_dependency).
     pub dependency: Option<Text>,
+    /// Set in a revision that was [chosen](Reader::choose), unless its trace is kept.
+    pub expires_unix_us: Option<u64>,
     /// They end with this revision's seal, and its rulings up to this revision. A [draft](crate::drafts) has none.
     pub revisions: Vec<Revision>,
     /// A large seal is loaded again when its turn comes, so that an answer that waits for memory holds little.
@@ -93,7 +96,11 @@ pub(crate) struct Opened {
 
 impl Reader {
     pub fn new(store: Arc<dyn Store>, large_loads: Arc<Semaphore>, old_names: Arc<OldNames>) -> Self {
-        Self { store, cache: Arc::default(), large_loads, old_names }
+        Self { store, cache: Arc::default(), large_loads, old_names, retentions: Arc::default() }
+    }
+
+    pub fn retentions(&self) -> &Retentions {
+        self.retentions.get_or_init(|| self.store.retentions())
     }
 
     /// About the most memory that a reader's cache takes for so many traces.
@@ -223,18 +230,21 @@ impl Reader {
         if wants_later && all.iter().any(|revision| revision.is_unconfirmed) {
             return Err(Unavailable(format!("a lost log entry may have held its revision {}", count + 1)).into());
         }
-        match wanted {
+        let number = match wanted {
             Wanted::Number(_) if wants_later && all.last().is_some_and(|last| last.may_have_lost_next) => {
                 let why = format!("it has {count} revisions, and the store may have lost later ones");
-                Err(Failure::absent(trace, "maybe_lost", &why, json!({"readable_revisions": count})))
+                return Err(Failure::absent(trace, "maybe_lost", &why, json!({"readable_revisions": count})));
             }
             Wanted::Number(number) if !(1..=count).contains(&number) => {
                 let why = format!("its latest revision is {count}");
-                Err(Failure::absent(trace, "no_such_revision", &why, json!({"latest_revision": count})))
+                return Err(Failure::absent(trace, "no_such_revision", &why, json!({"latest_revision": count})));
             }
-            Wanted::Number(number) => Ok(self.open(trace, all, number).await?),
-            Wanted::Latest => Ok(self.open(trace, all, latest).await?),
-        }
+            Wanted::Number(number) => number,
+            Wanted::Latest => latest,
+        };
+        let mut opened = self.open(trace, all.clone(), number).await?;
+        opened.expires_unix_us = self.expiry(all, &opened).await;
+        Ok(opened)
     }
 
     /// Opens revision `number`, from 1, which must be among `all`.
@@ -264,6 +274,7 @@ impl Reader {
             may_have_lost_revisions,
             may_have_reused_number: false,
             dependency: None,
+            expires_unix_us: None,
             evidence,
             outline,
             revisions: all,
@@ -284,6 +295,7 @@ impl Reader {
             may_have_lost_revisions: false,
             may_have_reused_number: false,
             dependency: None,
+            expires_unix_us: None,
             outline: Outline::of(&evidence.headline, &evidence.triggers, &evidence.gaps),
             evidence,
             revisions: Vec::new(),
@@ -363,6 +375,9 @@ fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> 
             Failure::absent(trace, "maybe_lost", why, json!({}))
         }
         Absence::Expired => Failure::absent(trace, "expired", "it is past retention", json!({})),
+        Absence::Deleted(unix_us) => {
+            Failure::absent(trace, "deleted", "it was deleted", json!({"deleted_at": time_us(*unix_us)}))
+        }
         Absence::Refused(refusal) => {
             let why = format!("its trigger was refused ({})", refusal.reason.name());
             let class = if refusal.host == HostId::BASELINE { Category::Baseline.name() } else { refusal.class.name() };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 pub use backtrail_model::Unavailable;
 use backtrail_model::ruling::{Change, Filing};
-use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, ThresholdSummary, TraceId};
+use backtrail_model::{Category, HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, ThresholdSummary, TraceId};
 use backtrail_pack::{Extent, Location};
 use backtrail_wire::inquiry::{Keep, SliceQuestion};
 use bytes::Bytes;
@@ -49,7 +49,21 @@ pub struct Revision {
     /// The revisions before it had moved to the bucket when it was sealed.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub begins_sequel: bool,
+    /// Given in the first revision.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub lifetime: Lifetime,
 }
+
+/// What decides when a trace expires, beside the time of its first commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lifetime {
+    pub is_kept: bool,
+    /// The class that it had when it moved to the bucket. Until then that of its latest revision counts.
+    pub moved_as: Option<Category>,
+}
+
+/// How long each class is kept, in the order of [`Category::ALL`].
+pub type Retentions = [Duration; Category::ALL.len()];
 
 /// A revision that a decree made. It has the spans of the one before, and other gaps.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +149,9 @@ pub enum Absence {
     MaybeLost,
     /// No trigger for it is known, but the store lacks the IDs of some.
     UnknownDespite(BlindSpots),
+    /// At this time.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Deleted(u64),
 }
 
 /// The times in which a trigger may have fired, or been refused, without its trace's ID reaching the store.
@@ -317,6 +334,9 @@ pub trait Store: Send + Sync + 'static {
 
     /// What is older than this time has surely passed the retention. Zero unless most nodes agree on the time.
     fn expired_before_unix_us(&self) -> u64;
+
+    /// As the store nodes agree on them.
+    fn retentions(&self) -> Retentions;
 
     /// Commits a trigger for each of the traces.
     async fn keep(&self, keep: Keep) -> Result<(), Unavailable>;

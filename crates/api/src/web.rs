@@ -34,6 +34,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "health.js",
     "icon.svg",
     "keep.js",
+    "lifetime.js",
     "live.js",
     "main.js",
     "matched.js",

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_model::{Category, Unavailable};
+use backtrail_pack::Extent;
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -17,6 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 /// A request may take this long, and as much longer as its bytes take at [`LEAST_BYTES_PER_S`].
 const PATIENCE: Duration = Duration::from_secs(2);
 const LEAST_BYTES_PER_S: f64 = 4e6;
+pub(crate) const LISTING_PATIENCE: Duration = Duration::from_secs(60);
 const HOUR_US: u64 = 3_600_000_000;
 const CACHE_BYTES: u64 = 64 << 20;
 const USUAL_CACHED_BYTES: u64 = 32 << 10;
@@ -99,8 +101,21 @@ impl Page {
         u64::from(self.offset) + u64::from(self.len)
     }
 
+    pub fn extent(self) -> Extent {
+        Extent { offset: self.offset, len: self.len }
+    }
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        [&self.offset.to_le_bytes()[..], &self.len.to_le_bytes(), &self.checksum].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let number = |start: usize| Some(u32::from_le_bytes(*bytes.get(start..)?.first_chunk()?));
+        Some(Self { offset: number(0)?, len: number(4)?, checksum: *bytes.get(8..)?.first_chunk()? })
+    }
+
     /// Its content, out of the object's bytes from `start` on.
-    fn within(self, start: u32, bytes: &Bytes) -> Option<Bytes> {
+    pub fn within(self, start: u32, bytes: &Bytes) -> Option<Bytes> {
         let content = bytes.get(self.offset.checked_sub(start)? as usize..)?.get(..self.len as usize)?;
         (xxh3_64(content).to_le_bytes() == self.checksum).then(|| bytes.slice_ref(content))
     }
@@ -127,6 +142,12 @@ impl Error {
     }
 }
 
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
 impl From<Error> for Unavailable {
     fn from(error: Error) -> Self {
         Self(error.to_string())
@@ -150,11 +171,16 @@ pub struct Bucket {
     cache: Arc<Cache<(Name, u32, u64), Bytes, Len>>,
 }
 
+/// Gives a request the time for so many bytes.
+pub(crate) async fn timed<T>(len: u64, request: impl Future<Output = T>) -> Result<T, Error> {
+    let patience = PATIENCE + Duration::from_secs_f64(len as f64 / LEAST_BYTES_PER_S);
+    timeout(patience, request).await.map_err(|_| Error::Silent)
+}
+
 async fn within<T>(name: Name, len: u64, request: impl Future<Output = object_store::Result<T>>) -> Result<T, Error> {
-    let answer = timeout(PATIENCE + Duration::from_secs_f64(len as f64 / LEAST_BYTES_PER_S), request).await;
-    answer.map_err(|_| Error::Silent)?.map_err(|error| match error {
+    timed(len, request).await?.map_err(|error| match error {
         object_store::Error::NotFound { .. } => Error::Missing(name),
-        error => Error::Failed(error.to_string()),
+        error => error.into(),
     })
 }
 
@@ -167,7 +193,7 @@ impl Bucket {
     /// Returns once the bucket has given the same bytes back.
     pub async fn put(&self, prefix: Prefix, content: Bytes) -> Result<Name, Error> {
         let name = Name::of(prefix, &content);
-        within(name, name.len, self.objects.put(&name.path(), content.into())).await?;
+        timed(name.len, self.objects.put(&name.path(), content.into())).await??;
         self.get(name).await.map(|_| name)
     }
 
@@ -192,6 +218,10 @@ impl Bucket {
         let load = async { within(name, len, get).await?.ok_or(Error::Damaged(name)) };
         // Callers of the same range take turns if it fails, and none may wait for all the others.
         within(name, len, async { Ok(self.cache.get_or_insert_async(&(name, offset, len), load).await) }).await?
+    }
+
+    pub(crate) fn uncache(&self, name: Name, Extent { offset, len }: Extent) {
+        self.cache.remove(&(name, offset, len.into()));
     }
 
     /// Pages that adjoin, in one request.

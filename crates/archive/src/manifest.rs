@@ -17,6 +17,8 @@ pub struct Manifest {
     pub parts: Vec<Listing>,
     /// The decrees up to `through`, in order of position.
     pub decrees: Vec<Decrees>,
+    /// Every [owner](crate::Prefix::owner) that has written one of the shard's manifests.
+    pub owners: Vec<u64>,
 }
 
 /// One part.
@@ -46,10 +48,16 @@ pub struct Decrees {
     pub unix_us: u64,
 }
 
+impl Listing {
+    pub fn has_expired(&self, expired_before_us: impl Fn(Option<Category>) -> u64) -> bool {
+        *self.stored_unix_us.end() < expired_before_us(self.class)
+    }
+}
+
 impl Manifest {
-    /// Drops the parts whose traces have all expired, and the decrees that can name no other.
-    pub fn expire(&mut self, expired_before_us: impl Fn(Option<Category>) -> u64) {
-        self.parts.retain(|part| *part.stored_unix_us.end() >= expired_before_us(part.class));
+    /// Drops the parts whose traces have all expired, unless their numbers are `spared`, and the decrees that can name no other.
+    pub fn expire(&mut self, expired_before_us: impl Fn(Option<Category>) -> u64, spared: impl Fn(u32) -> bool) {
+        self.parts.retain(|part| !part.has_expired(&expired_before_us) || spared(part.number));
         let oldest = self.parts.iter().map(|part| *part.stored_unix_us.start()).fold(expired_before_us(None), u64::min);
         self.decrees.retain(|decrees| decrees.unix_us >= oldest);
     }

@@ -1,6 +1,7 @@
 //! Reading a part.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::TraceId;
@@ -11,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::Page;
+use crate::erase::redirect;
 use crate::{Bucket, Card, Error, Listing, decode, terms};
 
 pub(crate) const CARDS_A_PAGE: usize = 64;
@@ -18,6 +20,9 @@ pub(crate) const CARDS_A_PAGE: usize = 64;
 const PAGES_A_REQUEST: usize = 128;
 const REQUESTS_AT_ONCE: usize = 8;
 const ID_SEED: u64 = 0x6275_636b_6574;
+/// A part's data ends with its guide, the guide's length and these bytes. So it can be read though no manifest names it.
+const END: &[u8; 8] = b"BT-PART1";
+pub(crate) const TRAILER_LEN: usize = 4 + END.len();
 
 pub(crate) fn fingerprint(trace: TraceId) -> [u8; 8] {
     trace.spread(ID_SEED).to_be_bytes()
@@ -29,6 +34,43 @@ pub(crate) struct Guide {
     pub fingerprints: Vec<[u8; 8]>,
     pub cards: Vec<Page>,
     pub terms: Vec<Page>,
+}
+
+/// Traces to look for in many parts, by their fingerprints.
+#[derive(Clone, Default)]
+pub struct Wanted(BTreeMap<[u8; 8], TraceId>);
+
+impl FromIterator<TraceId> for Wanted {
+    fn from_iter<I: IntoIterator<Item = TraceId>>(traces: I) -> Self {
+        Self(traces.into_iter().map(|trace| (fingerprint(trace), trace)).collect())
+    }
+}
+
+impl Wanted {
+    pub(crate) fn has(&self, trace: TraceId) -> bool {
+        self.0.get(&fingerprint(trace)) == Some(&trace)
+    }
+}
+
+impl Guide {
+    /// Those of the traces whose fingerprints it has. It goes through the shorter list.
+    pub fn among<'a>(&'a self, Wanted(wanted): &'a Wanted) -> impl Iterator<Item = TraceId> + 'a {
+        let (own, is_short) = (&self.fingerprints, self.fingerprints.len() <= wanted.len());
+        let by_own = own.iter().take_while(move |_| is_short).filter_map(|it| wanted.get(it));
+        let by_wanted = wanted.iter().take_while(move |_| !is_short).filter(|(it, _)| own.binary_search(it).is_ok());
+        by_own.chain(by_wanted.map(|(_, trace)| trace)).copied()
+    }
+
+    pub fn append_copy(encoded: &[u8], data: &mut Vec<u8>) {
+        data.extend([encoded, &(encoded.len() as u32).to_le_bytes(), END].concat());
+    }
+
+    /// Where that copy lies in data of this length, which ends with these bytes.
+    pub fn place(last_bytes: &[u8], data_len: u64) -> Option<Range<u64>> {
+        let len = u32::from_le_bytes(*last_bytes.strip_suffix(END)?.last_chunk()?);
+        let end = data_len.checked_sub(TRAILER_LEN as u64)?;
+        Some(end.checked_sub(len.into())?..end)
+    }
 }
 
 #[derive(Clone)]
@@ -51,8 +93,27 @@ impl Part {
         Ok(self.cards(places.collect()).await?.into_iter().map(|(card, _)| card).find(|card| card.trace == trace))
     }
 
+    /// Whether it has the trace's fingerprint. It asks the bucket nothing.
+    pub fn may_hold(&self, trace: TraceId) -> bool {
+        self.guide.fingerprints.binary_search(&fingerprint(trace)).is_ok() && !self.listing.omitted.contains(&trace)
+    }
+
+    /// The same for many traces.
+    pub fn among(&self, wanted: &Wanted) -> Vec<TraceId> {
+        self.guide.among(wanted).filter(|trace| !self.listing.omitted.contains(trace)).collect()
+    }
+
+    pub fn traces(&self) -> usize {
+        self.guide.fingerprints.len()
+    }
+
     pub async fn block(&self, block: Extent) -> Result<Bytes, Error> {
-        self.bucket.range(self.listing.data, (block.offset, block.len.into()), |bytes| is_intact(bytes)).await
+        let (name, is_known) = (self.listing.data, |bytes: &Bytes| is_intact(bytes) || redirect(bytes).is_some());
+        let bytes = self.bucket.range(name, (block.offset, block.len.into()), is_known).await?;
+        let Some(copy) = redirect(&bytes) else { return Ok(bytes) };
+        // The next erasure changes it.
+        self.bucket.uncache(name, block);
+        Ok(self.bucket.pages(name, &[copy]).await?.remove(0))
     }
 
     /// The cards that may meet each of the first `needed` conditions, each with a bit for every condition that it may meet.

@@ -93,12 +93,19 @@ impl Shelf {
         Some(&self.parts[self.parts.binary_search_by_key(&number, |part| part.listing.number).ok()?])
     }
 
+    /// Whether a part of stored traces has the trace's fingerprint.
+    pub fn may_hold(&self, trace: TraceId) -> bool {
+        self.parts.iter().any(|part| part.listing.class.is_some() && part.may_hold(trace))
+    }
+
     /// The trace's cards, oldest first, each with its part's number. With `refusals` they are those that have no seal.
     pub async fn cards(&self, trace: TraceId, refusals: bool) -> Result<Vec<(u32, Card)>, Error> {
         let mut cards = Vec::new();
-        for part in self.parts.iter().filter(|part| part.listing.class.is_none() == refusals) {
+        for part in self.parts.iter().filter(|part| part.listing.class.is_none() == refusals && part.may_hold(trace)) {
             cards.extend(part.card(trace).await?.map(|card| (part.listing.number, card)));
         }
+        // A kept trace's part is made anew when the rest of it expires, and so may follow that of a sequel.
+        cards.sort_by_key(|(_, card): &(_, Card)| card.seals.first().map(|first| first.seal.position));
         Ok(cards)
     }
 }

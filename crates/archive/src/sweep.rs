@@ -1,20 +1,19 @@
 //! Deleting objects.
 //!
 //! An object is deleted by its age alone, once all that it can hold has expired. So a cluster whose disks were rolled back, and which
-//! has forgotten its newer objects, deletes none of them early. A cluster deletes only its own.
+//! has forgotten its newer objects, deletes none of them early. A cluster deletes only its own, and those of the clusters that it has replaced.
 
 use std::collections::HashSet;
-use std::time::Duration;
 
 use backtrail_model::Category;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
 
+use crate::bucket::LISTING_PATIENCE;
 use crate::{Bucket, Error, Name, Prefix, Shelf};
 
 /// An object stays for this long after its hour has expired, for reads and moves that were under way.
 const GRACE_US: u64 = 3_600_000_000;
-const PATIENCE: Duration = Duration::from_secs(60);
 
 impl Bucket {
     /// Deletes the owner's expired objects, unless the shelf still names them. `expired_before_us` is asked for each class.
@@ -43,7 +42,6 @@ impl Bucket {
             }
             Ok(())
         };
-        let swept = tokio::time::timeout(PATIENCE, sweep).await.map_err(|_| Error::Silent)?;
-        swept.map_err(|error: object_store::Error| Error::Failed(error.to_string()))
+        tokio::time::timeout(LISTING_PATIENCE, sweep).await.map_err(|_| Error::Silent)?
     }
 }

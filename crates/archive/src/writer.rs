@@ -14,6 +14,9 @@ use crate::{Card, Entry, Error, Folder, Listing, Prefix, encode, terms};
 /// Entries are packed whenever so many bytes of them wait, which bounds the memory for a giant trace.
 const PACK_BYTES: usize = 8 << 20;
 
+/// Three times the log's. A larger block saves little more, and a read opens all of it (journal/moving-to-a-bucket.md).
+const BLOCK_BYTES: usize = 1536 << 10;
+
 /// An entry that has been given to a [`PartWriter`], and has yet to be given a place in a [`Card`].
 #[derive(Clone, Copy, Debug)]
 pub struct Loaded(u32);
@@ -28,6 +31,36 @@ impl Loaded {
 enum Waiting {
     Seal(Box<Seal>),
     Chunk(Chunk),
+}
+
+impl Waiting {
+    fn new(trace: TraceId, Content { evidence, spans }: Content) -> Self {
+        match evidence {
+            Some(evidence) => Self::Seal(seal_of(trace, evidence, spans).into()),
+            None => {
+                Self::Chunk(Chunk { trace, attempt: <_>::default(), class: Class::Slow, index: 0, spans: spans.into() })
+            }
+        }
+    }
+
+    fn item(&self) -> Item<'_> {
+        match self {
+            Self::Seal(seal) => Item::Seal(seal),
+            Self::Chunk(chunk) => Item::Chunk(chunk),
+        }
+    }
+}
+
+/// A block with these entries in its slots. `None` stands for an empty one.
+pub(crate) fn one_block(version: Version, contents: impl Iterator<Item = Option<Content>>) -> Option<Vec<u8>> {
+    let empty = || Content { evidence: None, spans: Vec::new() };
+    let all = Vec::from_iter(contents.map(|content| Waiting::new(TraceId::default(), content.unwrap_or_else(empty))));
+    let mut packer = Packer::default();
+    (packer.version, packer.block_bytes) = (version, Some(usize::MAX));
+    let pack = packer.pack(&Vec::from_iter(all.iter().map(Waiting::item)), Effort::Smallest);
+    let block = Directory::parse(&pack).ok()?.entries.first()?.location.block.of(&pack).ok()?;
+    let opened = Block::open(block).ok()?;
+    (0..all.len() as u32).all(|slot| opened.entry(slot).is_ok()).then(|| block.to_vec())
 }
 
 /// Takes each trace's entries and then its card.
@@ -88,7 +121,7 @@ impl PartWriter {
     /// See [`Listing::class`].
     pub fn new(version: Version, class: Option<Category>) -> Self {
         let mut packer = Packer::default();
-        packer.version = version;
+        (packer.version, packer.block_bytes) = (version, Some(BLOCK_BYTES));
         let (data, waiting, owners, packed, cards, postings) = <_>::default();
         Self { packer, class, data, waiting, waiting_bytes: 0, owners, packed, cards, postings }
     }
@@ -101,13 +134,7 @@ impl PartWriter {
     /// Adds an entry of the trace whose card comes next.
     pub fn add_entry(&mut self, trace: TraceId, content: Content) -> Result<Loaded, PackError> {
         self.waiting_bytes += 256 + content.size();
-        self.waiting.push(match content.evidence {
-            Some(evidence) => Waiting::Seal(seal_of(trace, evidence, content.spans).into()),
-            None => {
-                let spans = content.spans.into();
-                Waiting::Chunk(Chunk { trace, attempt: <_>::default(), class: Class::Slow, index: 0, spans })
-            }
-        });
+        self.waiting.push(Waiting::new(trace, content));
         self.owners.push(self.cards.len() as u32);
         if self.waiting_bytes >= PACK_BYTES {
             self.pack()?;
@@ -126,10 +153,7 @@ impl PartWriter {
         if self.waiting.is_empty() {
             return Ok(());
         }
-        let items = Vec::from_iter(self.waiting.iter().map(|waiting| match waiting {
-            Waiting::Seal(seal) => Item::Seal(seal),
-            Waiting::Chunk(chunk) => Item::Chunk(chunk),
-        }));
+        let items = Vec::from_iter(self.waiting.iter().map(Waiting::item));
         let (pack, mut own) = (self.packer.pack(&items, Effort::Smallest), Vec::new());
         for entries in Directory::parse(&pack)?.entries.chunk_by(|one, next| one.location.block == next.location.block)
         {
@@ -171,13 +195,15 @@ impl PartWriter {
         let guide = Guide {
             fingerprints: cards.iter().map(|card| fingerprint(card.trace)).collect(),
             cards: cards.chunks(CARDS_A_PAGE).map(|page| Page::append(&mut data, &encode(version, &page))).collect(),
-            terms: terms::write(self.postings, &mut data),
+            terms: terms::write(self.postings, cards.len(), &mut data),
         };
+        let guide = encode(version, &guide);
+        Guide::append_copy(&guide, &mut data);
         u32::try_from(data.len()).map_err(|_| PackError::Corrupt)?;
         let outlines = cards.iter().flat_map(|card| &card.seals).map(|sealed| sealed.outline);
         Ok(Built {
             data: data.into(),
-            guide: encode(version, &guide).into(),
+            guide: guide.into(),
             class: self.class,
             stored_unix_us,
             listed_unix_ns: covering(outlines.clone().map(|outline| outline.listed_unix_ns())),

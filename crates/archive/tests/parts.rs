@@ -109,7 +109,9 @@ async fn any_flipped_bit_or_cut_gives_an_error() {
     assert!(answers().await.is_ok());
     for path in [part.data.path(), part.guide.path()] {
         let whole = objects.get(&path).await.unwrap().bytes().await.unwrap();
-        for place in (0..whole.len()).step_by(whole.len() / 150 + 1) {
+        // Only an erasure reads the copy of the guide that ends the data.
+        let read = whole.len() - if path == part.data.path() { part.guide.len as usize + 12 } else { 0 };
+        for place in (0..read).step_by(read / 150 + 1) {
             let mut flipped = whole.to_vec();
             flipped[place] ^= 1 << (place % 8);
             for broken in [flipped, whole[..place].to_vec()] {
@@ -118,5 +120,32 @@ async fn any_flipped_bit_or_cut_gives_an_error() {
             }
         }
         objects.put(&path, whole.into()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn erasing_empties_only_the_deleted_traces_under_every_manifest_that_names_the_part() {
+    let (seals, objects) = (corpus::storm(200, 3, 60), Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
+    let (folder, _dir) = node(&objects);
+    // The second part is what a failed move leaves, and the eraser's shelf does not name it.
+    let parts = [upload(&folder, &seals).await, upload(&folder, &seals[..3]).await];
+    let (shelf, mut deleted) = (open(&folder, parts[0].clone()).await.unwrap(), Vec::new());
+    let stored = async || objects.get(&parts[0].data.path()).await.unwrap().bytes().await.unwrap();
+    for place in [1, 2, 59] {
+        deleted.push(seals[place].trace);
+        let wanted = deleted.iter().copied().collect();
+        folder.bucket.erase(&[1], &shelf, &wanted, Version::NEWEST).await.unwrap();
+        let once = stored().await;
+        folder.bucket.erase(&[1], &shelf, &wanted, Version::NEWEST).await.unwrap();
+        assert!(once == stored().await);
+        for (part, seals) in parts.iter().zip([&seals[..], &seals[..3]]) {
+            let (folder, _dir) = node(&objects);
+            let shelf = open(&folder, part.clone()).await.unwrap();
+            for seal in seals {
+                let empty = Content { evidence: None, spans: Vec::new() };
+                let expected = if deleted.contains(&seal.trace) { empty } else { content(seal) };
+                assert!(read(&shelf, seal.trace).await.unwrap() == Some(expected));
+            }
+        }
     }
 }

@@ -45,6 +45,10 @@ enum Command {
     Search(oncall::search::Args),
     /// Collect requests that nothing flagged, by ID or by a search, while their hosts still hold them
     Trigger(oncall::trigger::Args),
+    /// Keep a trace past its retention, as for a postmortem
+    Keep(oncall::lifetime::KeepArgs),
+    /// Delete a trace for good. `search --delete` deletes all that match
+    Delete(oncall::lifetime::DeleteArgs),
     /// Show how many requests there were, flagged or not, with their failures and durations
     Rates(oncall::rates::Args),
     /// Show the nodes, the hosts and what became of every trigger
@@ -70,7 +74,7 @@ enum Command {
     /// Run a coordinator, which collects flagged traces from the agents
     Coordinator(NodeArgs<Warmed<backtrail_coordinator::Config>>),
     /// Run a store node, which keeps traces and serves the API and the web page
-    Store(NodeArgs<Warmed<backtrail_store::Config>>),
+    Store(Box<NodeArgs<Warmed<backtrail_store::Config>>>),
     /// Change which store nodes make up the cluster
     Stores {
         /// A store node's settings, to take its peers, cluster key and certificate from. Flags and the environment
@@ -115,11 +119,10 @@ fn parse(arguments: Vec<OsString>) -> Command {
 
 /// Takes from a store node's file the settings that were not `given`.
 fn act_as_store(command: &mut admin::Command, file: PathBuf, given: &ArgMatches) {
-    let Command::Store(NodeArgs { role: Warmed { config: store, .. }, .. }) =
-        parse(vec!["backtrail".into(), "store".into(), "--config".into(), file.into()])
-    else {
+    let Command::Store(args) = parse(vec!["backtrail".into(), "store".into(), "--config".into(), file.into()]) else {
         unreachable!("the subcommand is `store`")
     };
+    let store = args.role.config;
     let is_unset = |id| given.value_source(id).is_none_or(|source| source == ValueSource::DefaultValue);
     if is_unset("cluster_key") {
         command.cluster_key = store.node.cluster_key;
@@ -149,6 +152,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Trace(args) => process::block_on(one_thread(), oncall::trace::run(args)),
         Command::Search(args) => process::block_on(one_thread(), oncall::search::run(args)),
         Command::Trigger(args) => process::block_on(one_thread(), oncall::trigger::run(args)),
+        Command::Keep(args) => process::block_on(one_thread(), oncall::lifetime::keep(args)),
+        Command::Delete(args) => process::block_on(one_thread(), oncall::lifetime::delete(args)),
         Command::Rates(args) => process::block_on(one_thread(), oncall::rates::run(args)),
         Command::Status(args) => process::block_on(one_thread(), oncall::status::run(args)),
         Command::Rules(args) => process::block_on(one_thread(), oncall::rules::run(args)),
@@ -169,7 +174,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Store(args) => {
             let mut runtime = all_cores();
             runtime.worker_threads(args.role.config.worker_threads());
-            process::run_node(args, runtime, async |role, stop| backtrail_store::run(role.config, stop).await)
+            process::run_node(*args, runtime, async |role, stop| backtrail_store::run(role.config, stop).await)
         }
         Command::Stores { command, .. } => process::block_on(one_thread(), admin::run(command)),
         Command::Completions { shell } => {

@@ -80,6 +80,8 @@ impl<'a> Item<'a> {
 pub struct Packer {
     /// The cluster version, which chooses the packs' format.
     pub version: Version,
+    /// In place of [`BLOCK_BYTES`].
+    pub block_bytes: Option<usize>,
     block_writer: BlockWriter,
     note_writer: NoteWriter,
     directory: DirectoryWriter,
@@ -97,7 +99,8 @@ impl Packer {
         self.notes.clear();
         self.blocks.clear();
         while !items.is_empty() {
-            let (block, notes_len) = (items.split_off(..next_block(items)).unwrap_or_default(), self.notes.len());
+            let count = next_block(items, self.block_bytes.unwrap_or(BLOCK_BYTES));
+            let (block, notes_len) = (items.split_off(..count).unwrap_or_default(), self.notes.len());
             if self.add_block(block, Some(Upcoming::of(block)), effort).is_none() {
                 self.notes.truncate(notes_len);
                 self.add_block(block, None, effort).expect("any bytes can be stored as OTLP");
@@ -124,14 +127,14 @@ impl Packer {
 
 /// How many of the items go into the next block. A large item gets a block to itself, so that reading
 /// a small trace never means decompressing a large one.
-fn next_block(items: &[Item<'_>]) -> usize {
+fn next_block(items: &[Item<'_>], block_bytes: usize) -> usize {
     let mut filled = 0;
     for (place, item) in items.iter().enumerate() {
         // Each of these needs the one before it to have come.
         items.get(place + 8).and_then(|item| item.seal()).inspect(|&seal| fetch(seal));
         items.get(place + 4).inspect(|item| item.spans().fetch_heads());
         let size = item.weight();
-        if filled >= BLOCK_BYTES || (place > 0 && size >= BLOCK_BYTES) {
+        if filled >= block_bytes || (place > 0 && size >= block_bytes) {
             return place;
         }
         filled += size;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
+use backtrail_archive::Location;
 use backtrail_model::ClusterKey;
 use backtrail_model::version::Version;
 use backtrail_node::{Role, Security, parse};
@@ -56,8 +57,8 @@ pub enum Action {
     },
     /// Make a new cluster of the empty, running nodes in --stores, with the traces of a backup
     Restore {
-        /// A backup, or copies of the store nodes' data folders
-        #[arg(value_name = "DIR", required = true, value_parser = parse::folder)]
+        /// A backup, copies of the store nodes' data folders, or the URL of their --bucket
+        #[arg(value_name = "DIR", required = true, value_parser = folder_or_bucket)]
         folders: Vec<PathBuf>,
 
         #[command(flatten)]
@@ -94,6 +95,10 @@ pub struct Purpose {
     pub trial: bool,
 }
 
+fn folder_or_bucket(text: &str) -> Result<PathBuf, String> {
+    parse::folder(text).or_else(|_| text.parse::<Location>().map(|_| text.into()))
+}
+
 pub async fn run(command: Command) -> anyhow::Result<()> {
     let security = Security::new(command.tls_dir.as_deref(), Role::Store).context("--tls-dir")?;
     let view = View::start(Dialer::new(security, command.cluster_key), Viewer::Command, &command.stores);
@@ -106,7 +111,17 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Action::Restore { folders, purpose, despite_damage } => {
             let advice = "stop every store node, and start those in --stores with empty folders";
             let founders = founders(&view)?.with_context(|| format!("these nodes are in a cluster: {advice}"))?;
-            backup::restore(founders, folders, purpose.trial, despite_damage).await?
+            match folders.iter().filter_map(|it| it.to_str()).find(|it| it.parse::<Location>().is_ok()) {
+                Some(url) => {
+                    ensure!(folders.len() == 1, "a bucket has the whole store, so name no other folder");
+                    let dir = tempfile::tempdir().context("cannot make a temporary folder")?;
+                    let lack = backup::published::download(url, dir.path()).await?;
+                    let done =
+                        backup::restore(founders, vec![dir.path().into()], purpose.trial, despite_damage).await?;
+                    format!("{done} {lack}")
+                }
+                None => backup::restore(founders, folders, purpose.trial, despite_damage).await?,
+            }
         }
         Action::RaiseVersion => raise_version(&view).await?,
         Action::Remove { address } => remove(&view, address).await?,

@@ -4,6 +4,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::ensure;
+use backtrail_archive::Location;
+use backtrail_model::Category;
 use backtrail_node::{NodeConfig, parse};
 
 /// The number of shards in a new cluster. It spreads evenly over 1, 2, 3, 4, 6 or 12 nodes.
@@ -39,11 +42,25 @@ pub struct Config {
     #[arg(value_parser = parse::peer_address)]
     pub peers: Vec<String>,
 
-    /// How long a trace is kept after it was stored. The value that most store nodes have is used [default: the
-    /// cluster's last, or 72h]
+    /// How long a trace is kept after it was stored. With --bucket it may differ by class, as in error=30d,slow=7d. The
+    /// value that most store nodes have is used [default: the cluster's last, or 72h]
     #[arg(long, env = "BACKTRAIL_RETENTION", value_name = "DURATION")]
+    pub retention: Option<Retention>,
+
+    /// Where old traces move to: s3://NAME/PREFIX, or file:///PATH for a folder that all store nodes share. S3's address
+    /// and keys come from the AWS_ variables
+    #[arg(long, env = "BACKTRAIL_BUCKET", value_name = "URL")]
+    pub bucket: Option<Location>,
+
+    /// How long a trace stays on the nodes' disks before it moves to the bucket
+    #[arg(long, env = "BACKTRAIL_MOVE_AFTER", value_name = "DURATION", default_value = "1h", requires = "bucket")]
     #[arg(value_parser = at_least_a_second)]
-    pub retention: Option<Duration>,
+    pub move_after: Duration,
+
+    /// A trace moves only once it has had no new revision for this long, while its shard could take one. That outlasts its
+    /// coordinator's watch, whose late work would otherwise be dropped. Only tests shorten it
+    #[arg(long, hide = true, default_value = "2m", value_parser = parse::duration)]
+    pub move_once_quiet_for: Duration,
 
     /// The most disk to use. Slow traces are refused from 80% of it, errors from 95% [default: all that is free]
     #[arg(long, env = "BACKTRAIL_MAX_DISK", value_name = "SIZE", value_parser = at_least_a_mebibyte)]
@@ -66,9 +83,6 @@ pub struct Config {
     #[arg(skip)]
     pub wall_clock: crate::WallClock,
 
-    #[arg(skip)]
-    pub bucket: Option<crate::BucketConfig>,
-
     #[command(flatten)]
     pub api: backtrail_api::Config,
 }
@@ -78,6 +92,57 @@ impl Config {
     /// for that, and the node would be taken for slow (journal/full-size-runs.md).
     pub fn worker_threads(&self) -> usize {
         self.threads.map_or(2, usize::from)
+    }
+
+    pub(crate) fn check_bucket(&self) -> anyhow::Result<()> {
+        for (class, time) in self.retention.iter().flat_map(|retention| &retention.shorter) {
+            let class = class.name();
+            ensure!(self.bucket.is_some(), "--retention differs by class, which needs --bucket");
+            ensure!(*time >= self.move_after, "--retention of {class} is shorter than --move-after: shorten that too");
+        }
+        let is_inside = matches!(&self.bucket, Some(Location::Folder(path)) if path.starts_with(std::path::absolute(&self.data_dir)?));
+        ensure!(!is_inside, "--bucket is inside --data-dir, and would be lost with it");
+        Ok(())
+    }
+}
+
+/// The value of `--retention`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Retention {
+    pub longest: Duration,
+    /// The classes that are kept for less time.
+    pub shorter: Vec<(Category, Duration)>,
+}
+
+impl From<Duration> for Retention {
+    fn from(longest: Duration) -> Self {
+        Self { longest, shorter: Vec::new() }
+    }
+}
+
+impl std::str::FromStr for Retention {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if !text.contains('=') {
+            return at_least_a_second(text).map(Self::from);
+        }
+        let nameable = || Category::ALL.into_iter().filter(|class| *class != Category::Undecided);
+        let mut all: Vec<(Category, Duration)> = Vec::new();
+        for item in text.split(',') {
+            let (name, time) = item.split_once('=').ok_or("give one duration, or a list such as error=30d,slow=7d")?;
+            let Some(class) = nameable().find(|class| class.name() == name.trim()) else {
+                let names = Vec::from_iter(nameable().map(Category::name)).join(", ");
+                return Err(format!("name only {names}. Undecided traces are kept as long as errors"));
+            };
+            if all.iter().any(|(known, _)| *known == class) {
+                return Err(format!("name {} only once", class.name()));
+            }
+            all.push((class, at_least_a_second(time.trim())?));
+        }
+        let longest = all.iter().map(|(_, time)| *time).max().unwrap_or_default();
+        all.retain(|(_, time)| *time < longest);
+        Ok(Self { longest, shorter: all })
     }
 }
 
@@ -89,4 +154,15 @@ fn at_least_a_second(text: &str) -> Result<Duration, String> {
 fn at_least_a_mebibyte(text: &str) -> Result<u64, String> {
     let bytes = parse::size(text)?;
     if bytes < 1 << 20 { Err("give at least 1MiB, with its unit, as in 500GB".into()) } else { Ok(bytes) }
+}
+
+#[test]
+fn a_retention_is_one_duration_or_one_for_each_named_class() {
+    let [week, month] = [7, 30].map(|days| Duration::from_hours(24 * days));
+    assert_eq!("7d".parse(), Ok(Retention::from(week)));
+    assert_eq!("slow=7d".parse(), Ok(Retention::from(week)));
+    assert_eq!("error=30d, slow=7d".parse(), Ok(Retention { longest: month, shorter: vec![(Category::Slow, week)] }));
+    for bad in ["", "7d,slow=1d", "slow=", "slow=0s", "slow=1d,slow=2d", "undecided=1d", "errors=1d", "slow=1d,"] {
+        assert!(bad.parse::<Retention>().is_err(), "{bad}");
+    }
 }

@@ -39,5 +39,6 @@ fn files() {
     versioned::<Evidence>("pack-evidence");
     fixed::<(Placed, Filed, Ruling)>("index-rows");
     fixed::<crate::replica::bucket::Moved>("moved");
+    versioned::<crate::backup::published::Published>("published");
     fixed::<(Base, Horizon, Testimony, TimeMemory)>("small-files");
 }

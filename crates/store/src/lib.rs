@@ -26,8 +26,8 @@ mod steering;
 
 pub use backtrail_store_client::zones::Zones;
 pub use backup::open_backup;
-pub use config::{Config, DEFAULT_SHARDS};
-pub use node::{BucketConfig, WallClock, bootstrap, bootstrap_in_zones, run};
+pub use config::{Config, DEFAULT_SHARDS, Retention};
+pub use node::{WallClock, bootstrap, bootstrap_in_zones, run};
 
 use backtrail_node::blocking;
 use backtrail_store_client::{

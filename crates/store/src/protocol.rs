@@ -136,6 +136,12 @@ pub enum Inner {
     /// The date of the shard's oldest entry that has not moved, from its leader.
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     UnmovedSince(Group),
+    /// Whether the node's bucket has an object at this path, or `None` if it has no bucket.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    HasObject(String),
+    /// A `Result<(), String>`, whose error is a refusal.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Mark((Group, Vec<TraceId>, backtrail_archive::Mark)),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -137,6 +137,8 @@ pub enum Note {
     MemoKey([u8; 32]),
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     Moved(crate::replica::bucket::Moved),
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Mark((Vec<TraceId>, backtrail_archive::Mark)),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -99,6 +99,9 @@ pub enum History {
     Expired,
     /// It has no whole revision, but a log entry that may have held one was damaged on every replica.
     MaybeLost,
+    /// At this time. Only readers are told so: a later seal is decided as ever, and is hidden too.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Deleted(u64),
 }
 
 impl History {
@@ -193,6 +196,7 @@ pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Res
                     carried: Vec::new(),
                     rulings: Vec::new(),
                     begins_sequel: false,
+                    lifetime: <_>::default(),
                 });
             }
             _ => return Ok(History::Expired),
@@ -270,7 +274,7 @@ fn settled<C: Catalog>(catalog: &C, entry: &Entry, horizon: Horizon) -> Result<O
     };
     let latest = match history(catalog, entry.trace, horizon)? {
         History::Revisions(revisions) => revisions.len() as u32,
-        History::Expired | History::MaybeLost => 0,
+        History::Expired | History::MaybeLost | History::Deleted(_) => 0,
     };
     if base != latest {
         let is_repeat = base < latest && catalog.get(Key::of(entry))?.is_some_and(|won| won.attempt == entry.attempt);

@@ -19,6 +19,7 @@ fn seal(position: u64) -> Revision {
         carried: Vec::new(),
         rulings: Vec::new(),
         begins_sequel: false,
+        lifetime: <_>::default(),
     }
 }
 

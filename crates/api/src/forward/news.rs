@@ -12,8 +12,8 @@ const COMMITS_AT_ONCE: usize = 32;
 /// A revision that is to be sent, if its trace has it.
 #[derive(Clone, Copy)]
 pub(super) enum News {
-    /// Seals count from 1.
-    Seal(u32),
+    /// Its number within its stay, from 1, and its position.
+    Seal(u32, u64),
     Ruling {
         position: u64,
         names_suspect: bool,
@@ -31,8 +31,9 @@ pub(super) struct Found {
 impl News {
     pub fn find(self, all: &[Revision]) -> Option<Found> {
         match self {
-            Self::Seal(number) => {
-                let (_, earlier) = all.get(..number as usize)?.split_last()?;
+            Self::Seal(number, position) => {
+                let stay = all.iter().rposition(|it| it.begins_sequel && it.seal.position <= position).unwrap_or(0);
+                let (_, earlier) = all.get(..stay + number as usize)?.split_last()?;
                 Some(Found {
                     revision: Revision::count(earlier) + 1,
                     seals_sent: earlier.len(),
@@ -90,7 +91,11 @@ impl<'a> Parts<'a> {
         let Some(entered) = &self.commit.decree else {
             self.after = position;
             return Ok(Some(
-                self.commit.seals()?.iter().map(|&(entry, number)| (entry.trace, News::Seal(number))).collect(),
+                self.commit
+                    .seals()?
+                    .iter()
+                    .map(|&(entry, number)| (entry.trace, News::Seal(number, position)))
+                    .collect(),
             ));
         };
         let Some((after, limit)) = self.next_read() else { return Ok(None) };

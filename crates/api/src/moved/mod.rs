@@ -10,13 +10,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use backtrail_archive::{Card, Entry, Sealed, Shelf};
+use backtrail_archive::{Card, Entry, Listing, Mark, Marks, Sealed, Shelf};
 use backtrail_model::TraceId;
 use backtrail_pack::{Extent, Location, Verdict};
 use bytes::Bytes;
 use futures::future::join_all;
 
-use crate::{Glance, Revision, Store, Stored, Unavailable};
+pub use self::repack::Repacked;
+use crate::{Glance, Lifetime, Revision, Store, Stored, Unavailable};
 
 /// For one trace: all its revisions if it has a moved stay, and otherwise none.
 pub type Whole = Result<Vec<Revision>, Unavailable>;
@@ -32,6 +33,12 @@ pub trait MovedTraces: Send + Sync {
 
     /// The local replica's, as of all that it had applied when this was called.
     async fn shelf(&self, shard: u32) -> Result<Arc<Shelf>, Unavailable>;
+
+    /// The local replica's.
+    fn marks(&self, shard: u32) -> Result<Arc<Marks>, Unavailable>;
+
+    /// Commits the mark for these traces of one shard. The inner error is a refusal.
+    async fn mark(&self, shard: u32, traces: Vec<TraceId>, mark: Mark) -> Result<Result<(), String>, Unavailable>;
 }
 
 impl Stored {
@@ -56,7 +63,7 @@ impl Stored {
 
 impl Revision {
     /// The seals of a moved stay, without rulings.
-    pub fn of_card(part: u32, card: Card) -> Vec<Self> {
+    pub fn of_card(&Listing { number: part, class, .. }: &Listing, card: Card) -> Vec<Self> {
         let revision = |Sealed { committed_unix_us, sealer, filing, outline, chunks, seal }| Self {
             committed_unix_us,
             complete: outline.verdict == Verdict::Complete,
@@ -70,6 +77,7 @@ impl Revision {
             carried: Vec::new(),
             rulings: Vec::new(),
             begins_sequel: false,
+            lifetime: Lifetime { is_kept: false, moved_as: class },
         };
         card.seals.into_iter().map(revision).collect()
     }

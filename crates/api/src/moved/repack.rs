@@ -1,40 +1,97 @@
 //! Reading traces out of the log, and into parts by class.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use backtrail_archive::{Built, Card, PartWriter, Sealed};
-use backtrail_model::TraceId;
+use backtrail_archive::{Built, Card, Part, PartWriter, Sealed};
 use backtrail_model::version::Version;
+use backtrail_model::{Category, TraceId};
 use backtrail_pack::{Content, Outline};
 use backtrail_query::outline_hashes;
 
 use crate::reader::{Reader, blocking};
-use crate::{Api, Revision, Unavailable};
+use crate::{Api, Revision, Stored, Unavailable};
 
-/// A part, and the traces in it.
-pub type Repacked = (Built, Vec<TraceId>);
+pub struct Repacked {
+    /// Each with the traces in it.
+    pub parts: Vec<(Built, Vec<TraceId>)>,
+    /// The positions of the seals that were left out, with their traces' later ones, since no replica can read them.
+    pub lost: BTreeSet<u64>,
+}
 
 impl Api {
-    /// The traces come with their seals, and are quickest in the log's order. It runs at the searches' low priority.
+    /// The traces come with their revisions, and are quickest in the log's order. It runs at the searches' low priority.
     pub async fn repack(
         &self,
         version: Version,
-        traces: Vec<(TraceId, Vec<Revision>)>,
-    ) -> Result<Vec<Repacked>, Unavailable> {
+        mut traces: Vec<(TraceId, Vec<Revision>)>,
+    ) -> Result<Repacked, Unavailable> {
         let api = self.for_searches();
         let work = async move {
-            let (reader, mut writers) = (api.reader(), BTreeMap::<u8, (PartWriter, Vec<TraceId>)>::new());
-            for (trace, seals) in traces {
-                let last = api.seal(&reader, trace, &seals).await?;
-                let class = last.1.class;
-                let new = || (PartWriter::new(version, Some(class)), Vec::new());
-                let (writer, mut held) = writers.remove(&(class as u8)).unwrap_or_else(new);
-                held.push(trace);
-                writers.insert(class as u8, (api.write(&reader, writer, (trace, &seals), last).await?, held));
+            let mut lost = BTreeSet::new();
+            loop {
+                let (place, problem) = match api.write_parts(version, &traces).await {
+                    Ok(parts) => return Ok(Repacked { parts: finish(parts).await?, lost }),
+                    Err(failure) => failure,
+                };
+                let block = api.lost_entry(&traces[place]).await.ok_or(problem)?;
+                let is_in_it = |it: Stored| (it.position, it.location.block) == (block.position, block.location.block);
+                for (_, seals) in &mut traces {
+                    let readable = seals.iter().take_while(|seal| !seal.entries().any(is_in_it)).count();
+                    lost.extend(seals.drain(readable..).map(|revision| revision.seal.position));
+                }
+                traces.retain(|(_, seals)| !seals.is_empty());
             }
-            blocking(|| writers.into_values().map(|(writer, held)| Ok((writer.finish()?, held))).collect()).await
         };
         self.scheduler.run(work).await
+    }
+
+    /// A part with only these of a part's traces.
+    pub async fn extract(&self, version: Version, part: Part, traces: Vec<TraceId>) -> Result<Built, Unavailable> {
+        let work = async move {
+            let mut writer = PartWriter::new(version, part.listing.class);
+            for trace in traces {
+                let Some(mut card) = part.card(trace).await? else { continue };
+                for entry in
+                    Vec::from_iter(card.seals.iter_mut().flat_map(|it| it.chunks.iter_mut().chain([&mut it.seal])))
+                {
+                    let content = Content::read(&part.block(entry.block).await?, entry.slot)?;
+                    *entry = writer.add_entry(trace, content)?.at(entry.position);
+                }
+                add_card(&mut writer, card);
+            }
+            Ok(writer.finish()?)
+        };
+        self.scheduler.run(work).await
+    }
+
+    /// It fails with the place of the trace that could not be read.
+    async fn write_parts(
+        &self,
+        version: Version,
+        traces: &[(TraceId, Vec<Revision>)],
+    ) -> Result<Vec<(PartWriter, Vec<TraceId>)>, (usize, Unavailable)> {
+        let (reader, mut writers) = (self.reader(), BTreeMap::<u8, (PartWriter, Vec<TraceId>)>::new());
+        for (place, (trace, seals)) in traces.iter().enumerate() {
+            let last = self.seal(&reader, *trace, seals).await.map_err(|problem| (place, problem))?;
+            let class = class_after_rulings(&last.0, seals).unwrap_or(last.1.class);
+            let new = || (PartWriter::new(version, Some(class)), Vec::new());
+            let (writer, mut held) = writers.remove(&(class as u8)).unwrap_or_else(new);
+            held.push(*trace);
+            let writer =
+                self.write(&reader, writer, (*trace, seals), last).await.map_err(|problem| (place, problem))?;
+            writers.insert(class as u8, (writer, held));
+        }
+        Ok(writers.into_values().collect())
+    }
+
+    /// One whose block is damaged on every replica.
+    async fn lost_entry(&self, (trace, seals): &(TraceId, Vec<Revision>)) -> Option<Stored> {
+        for entry in Vec::from_iter(seals.iter().flat_map(Revision::entries)) {
+            if self.store.is_lost(trace.shard(self.store.shards()), entry.position, entry.location.block).await {
+                return Some(entry);
+            }
+        }
+        None
     }
 
     /// The last of these seals as a read shows it before any ruling, and the outline of its row.
@@ -81,8 +138,25 @@ impl Api {
             let seal = seal.at(revision.seal.position);
             card.seals.push(Sealed { committed_unix_us, sealer, filing, outline, chunks, seal });
         }
-        let hashes = Vec::from_iter(card.seals.iter().flat_map(|sealed| outline_hashes(&sealed.outline)));
-        writer.add_card(card, seals[0].committed_unix_us, hashes);
+        add_card(&mut writer, card);
         Ok(writer)
     }
+}
+
+fn add_card(writer: &mut PartWriter, card: Card) {
+    let hashes = Vec::from_iter(card.seals.iter().flat_map(|sealed| outline_hashes(&sealed.outline)));
+    let stored_unix_us = card.seals.first().map_or(0, |first| first.committed_unix_us);
+    writer.add_card(card, stored_unix_us, hashes);
+}
+
+/// That of the trace's latest revision, whose seal has this content.
+fn class_after_rulings(seal: &Content, seals: &[Revision]) -> Option<Category> {
+    let evidence = seal.evidence.as_ref()?;
+    let mut gaps = evidence.gaps.clone();
+    seals.last()?.changes().for_each(|change| change.apply(&mut gaps));
+    Some(Category::of(&evidence.triggers, &gaps))
+}
+
+async fn finish(parts: Vec<(PartWriter, Vec<TraceId>)>) -> Result<Vec<(Built, Vec<TraceId>)>, Unavailable> {
+    blocking(|| parts.into_iter().map(|(writer, held)| Ok((writer.finish()?, held))).collect()).await
 }

@@ -7,7 +7,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use backtrail_archive::{Card, Error, Part, Shelf};
+use backtrail_archive::{Card, Error, Marks, Part, Shelf};
 use backtrail_query::{Bounds, Hashes};
 use futures::future::join_all;
 use tokio::runtime::Handle;
@@ -26,6 +26,7 @@ const MOST_CONDITIONS: usize = 31;
 #[derive(Default)]
 pub(super) struct Parts {
     shelf: Arc<Shelf>,
+    marks: Arc<Marks>,
     /// Why the question has no answer at all.
     pub failure: OnceLock<Unavailable>,
 }
@@ -47,14 +48,15 @@ pub(super) trait Visitor {
 }
 
 impl Parts {
-    pub fn of(shelf: Arc<Shelf>) -> Self {
-        Self { shelf, failure: OnceLock::new() }
+    pub fn of(shelf: Arc<Shelf>, marks: Arc<Marks>) -> Self {
+        Self { shelf, marks, failure: OnceLock::new() }
     }
 
-    /// Whether a segment's row is of a trace that a part now stands for.
+    /// Whether a segment's row is of a trace that a part now stands for, or any row is of one that was deleted.
     #[inline]
     pub fn replaces(&self, row: &Row) -> bool {
         row.oldest_position <= self.shelf.manifest.through && self.shelf.name.is_some()
+            || self.marks.is_deleted(row.trace)
     }
 
     fn overlapping(&self, bounds: &Bounds) -> impl Iterator<Item = &Part> {

@@ -225,7 +225,7 @@ impl Index {
             let view = tokio::time::timeout(CATCH_UP_LIMIT, self.view(shard)).await;
             let mut view = view.map_err(|_| Unavailable("the search index is still catching up".into()))??;
             if let Some(moved) = self.store.moved() {
-                view.parts = Parts::of(moved.shelf(shard).await?);
+                view.parts = Parts::of(moved.shelf(shard).await?, moved.marks(shard)?);
                 // The shelf has brought its decrees.
                 view.docket = Some(self.store.docket(shard)?).filter(|docket| docket.last_position() > 0);
             }

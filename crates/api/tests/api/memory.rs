@@ -153,6 +153,7 @@ impl State {
                         is_unconfirmed: false,
                         may_have_lost_next: false,
                         begins_sequel: false,
+                        lifetime: <_>::default(),
                         earlier_loss_unix_us: None,
                         sealer: entry.attempt.sealer,
                         filing: entry.filing,
@@ -292,6 +293,10 @@ impl Store for Memory {
         let peers = self.state().peers.clone();
         let answers = futures::future::join_all(peers.iter().map(|peer| peer.answer_about_rates(question.clone())));
         answers.await.into_iter().map(Some).collect()
+    }
+
+    fn retentions(&self) -> backtrail_api::Retentions {
+        [std::time::Duration::from_hours(72); _]
     }
 
     fn expired_before_unix_us(&self) -> u64 {

@@ -38,6 +38,8 @@ function explain({ state, reason = "", host, class: kind, latest_revision: lates
       return ["Perhaps lost", "It is not stored, but may have been lost with abandoned store nodes or in a restore."];
     case "expired":
       return ["Expired", "It was stored, and has passed the retention period."];
+    case "deleted":
+      return ["Deleted", "Someone has deleted it. The store's audit log says who."];
     case "no_such_revision":
       return ["No such revision", `The latest is revision ${latest}.`];
     default:

@@ -59,7 +59,8 @@ import { setNow } from "./now.js";
 /**
  * @typedef {Summary & {latest_revision: number | null, readable_revisions?: number, maybe_lost_revisions?: boolean,
  *   gaps: Gap[], triggers: Trigger[], trigger_count: number, may_have_more_triggers: boolean, origin_unix_ns: string,
- *   spans: Row[], sources: Source[], more_spans?: boolean, as_of: string | null, watched_until: string | null}} Outline
+ *   spans: Row[], sources: Source[], more_spans?: boolean, as_of: string | null, watched_until: string | null,
+ *   expires_at?: string | null}} Outline
  */
 
 /**
@@ -98,7 +99,7 @@ import { setNow } from "./now.js";
 
 /**
  * @typedef {{now: string, stores?: Store[], coordinators?: {name: string}[], down_coordinators?: {name: string, silent_ms: number}[],
- *   missing_replicas?: number, leaderless_groups?: number, zones?: Zone[]}} Cluster
+ *   missing_replicas?: number, leaderless_groups?: number, zones?: Zone[], has_bucket?: boolean}} Cluster
  */
 
 /** @typedef {{fired: number, merged: number, stored: number, refused: number, pending: number}} Counts */

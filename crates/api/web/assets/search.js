@@ -7,6 +7,7 @@ import { badge, button, fill, h, note, panel, settlingBadge, table, verdictBadge
 import { address, filterForm } from "./filters.js";
 import { clock, count, duration } from "./format.js";
 import { keepPanel } from "./keep.js";
+import { deleteMatches } from "./lifetime.js";
 import { keepFresh, whileInUse } from "./live.js";
 import { matchedSpans } from "./matched.js";
 import { now } from "./now.js";
@@ -64,6 +65,11 @@ export async function showSearch(main, typed) {
     // A range that has ended is not live, so nothing else would list what the hosts have kept.
     keepPanel(query, () => refresh()),
     results,
+    deleteMatches(
+      query,
+      () => apiFilters(query, parseRange(query, now())),
+      () => refresh(),
+    ),
   ]);
   /** @param {Record<string, string>} changes */
   const linkWith = (changes) =>
@@ -86,6 +92,19 @@ export async function showSearch(main, typed) {
 
 /**
  * @param {URLSearchParams} query
+ * @param {[number, number]} range
+ */
+function apiFilters(query, [from, end]) {
+  const filters = new URLSearchParams([...query].filter(([, value]) => value));
+  filters.set("start", new Date(from).toJSON());
+  filters.delete("end");
+  filters.delete("sort");
+  if (end < Infinity) filters.set("end", new Date(end).toJSON());
+  return filters;
+}
+
+/**
+ * @param {URLSearchParams} query
  * @param {number} width
  * @param {(changes: Record<string, string>) => string} linkWith
  * @param {Paging} paging
@@ -94,11 +113,7 @@ export async function showSearch(main, typed) {
 async function panels(query, width, linkWith, paging, breakdown) {
   const [from, end] = paging.left?.range ?? parseRange(query, now());
   const to = Math.min(end, now());
-  const filters = new URLSearchParams([...query].filter(([, value]) => value));
-  filters.set("start", new Date(from).toJSON());
-  filters.delete("end");
-  filters.delete("sort");
-  if (end < Infinity) filters.set("end", new Date(end).toJSON());
+  const filters = apiFilters(query, [from, end]);
   /** @param {number} start @param {number} end */
   const narrow = (start, end) =>
     location.assign(linkWith({ start: new Date(start).toJSON(), end: new Date(end).toJSON() }));

@@ -8,6 +8,7 @@ import { bystandersLine, withoutBystanders } from "./doubt.js";
 import { sameRevision, successor } from "./draft.js";
 import { causeNode, findings, namedByCard } from "./findings.js";
 import { clock, count, duration, number } from "./format.js";
+import { lifetime } from "./lifetime.js";
 import { keepFresh, persist } from "./live.js";
 import { searchAround } from "./range.js";
 import { NONE, Spans, Tree, criticalPath } from "./tree.js";
@@ -216,6 +217,7 @@ function heading(trace) {
       h("a", { href: searchAround(trace, { kind: trace.kind }) }, "others like it"),
       !trace.settling && h("a", { href: `${traceLink(trace.trace_id)}?compare` }, "beside a usual one"),
       h("a", { href: json, download: `${trace.trace_id}.json` }, "JSON"),
+      !trace.settling && lifetime(trace),
     ),
   );
 }

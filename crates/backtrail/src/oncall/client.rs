@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow, bail};
 use backtrail_node::certificates::CA_FILE;
 use backtrail_node::{Role, Token};
 use reqwest::header::HeaderValue;
-use reqwest::{RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
 use super::text::{JsonEscaper, harmless};
@@ -89,7 +89,7 @@ impl Client {
 
     /// Gives a success or a 404.
     pub async fn get(&self, path: &str, query: &[(&str, String)]) -> anyhow::Result<Response> {
-        self.send(path, |url| self.http.get(url).query(query)).await
+        self.call(Method::GET, path, query).await
     }
 
     pub async fn post(&self, path: &str, body: &serde_json::Value) -> anyhow::Result<Response> {
@@ -98,6 +98,11 @@ impl Client {
 
     pub async fn put(&self, path: &str, body: &serde_json::Value) -> anyhow::Result<Response> {
         Ok(self.send(path, |url| self.http.put(url).json(body)).await?.error_for_status()?)
+    }
+
+    /// A request without a body. It gives a success or a 404.
+    pub async fn call(&self, method: Method, path: &str, query: &[(&str, String)]) -> anyhow::Result<Response> {
+        self.send(path, |url| self.http.request(method.clone(), url).query(query)).await
     }
 
     pub async fn read<T: DeserializeOwned>(&self, path: &str, query: &[(&str, String)]) -> anyhow::Result<T> {

@@ -8,6 +8,7 @@ pub mod deleted_nodes;
 mod doubt;
 pub mod inventory;
 mod keep;
+pub mod lifetime;
 mod matched;
 pub mod rates;
 pub mod remove_host;

@@ -103,6 +103,10 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["kinds", "page", "draft", "by"])]
     distinctive: bool,
 
+    /// Delete all stored traces that match, for good. Run the search without it first
+    #[arg(long, conflicts_with_all = ["kinds", "page", "draft", "by", "distinctive", "limit", "sort", "spans"])]
+    delete: bool,
+
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -272,6 +276,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ];
     let filters = filters.into_iter().filter_map(|(name, value)| Some((name, value?)));
     let mut query: Vec<_> = filters.chain(args.attribute.into_iter().map(|pair| ("attribute", pair))).collect();
+    if args.delete {
+        return super::lifetime::delete_matching(&client, query, args.client.json).await;
+    }
     query.extend((args.draft || !(args.kinds || is_breakdown || args.client.json)).then(draft));
     let path = if args.kinds { "kinds" } else { "traces" };
     let path = if is_breakdown { "breakdown" } else { path };

@@ -57,6 +57,9 @@ struct Heading {
     #[serde(flatten)]
     summary: Summary,
     latest_revision: Option<u32>,
+    /// Null while the trace is kept. A node of an earlier release leaves it out.
+    #[serde(default = "unsaid")]
+    expires_at: Value,
     #[serde(default)]
     maybe_lost_revisions: bool,
     #[serde(default)]
@@ -66,6 +69,10 @@ struct Heading {
     trigger_count: usize,
     #[serde(default)]
     may_have_more_triggers: bool,
+}
+
+fn unsaid() -> Value {
+    false.into()
 }
 
 #[derive(Deserialize)]
@@ -239,7 +246,7 @@ pub async fn fetch(
     }
 }
 
-fn explain(id: TraceId, absence: &Value) -> String {
+pub(super) fn explain(id: TraceId, absence: &Value) -> String {
     let field = |name: &str| harmless(absence[name].as_str().unwrap_or("unknown"));
     match &*field("state") {
         "pending" if let Some(hosts) = absence["awaited_hosts"].as_array() => {
@@ -259,6 +266,7 @@ fn explain(id: TraceId, absence: &Value) -> String {
         }
         "maybe_lost" => "is not stored, but may have been lost with abandoned store nodes or in a restore".into(),
         "expired" => "was stored, and has passed the retention period".into(),
+        "deleted" => format!("was deleted at {} UTC", text::time(&field("deleted_at"))),
         "no_such_revision" => format!("has no such revision: its latest is {}", absence["latest_revision"]),
         "unknown" if absence["caveat"].is_string() => format!(
             "is not stored. No trigger for it is known, but {}. If it ran moments ago, its hosts still hold it: backtrail trigger {id}",
@@ -311,6 +319,11 @@ fn introduce(heading: &Heading, gaps: &[Gap]) -> String {
         let more = others.len().max(heading.trigger_count.saturating_sub(1));
         let others = if more == 0 { String::new() } else { format!(", and {at_least}{more} more") };
         lines.push(format!("Kept by {}{others}", first.describe()));
+    }
+    match &heading.expires_at {
+        Value::String(time) => lines.push(format!("It expires at {} UTC", text::time(time))),
+        Value::Null if summary.revision.is_some() => lines.push("It is kept, and does not expire".into()),
+        _ => {}
     }
     match latest_revision {
         _ if summary.revision.is_none() => {}

@@ -1,6 +1,7 @@
 //! The program as its users run it: real processes, sockets and disks.
 
 mod backup;
+mod bucket;
 mod deploying;
 mod disks;
 mod doors;

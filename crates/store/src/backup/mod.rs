@@ -8,6 +8,7 @@
 //! ```
 
 mod copies;
+pub mod published;
 mod restore;
 mod save;
 mod source;
@@ -48,6 +49,13 @@ struct Manifest {
     past: Past,
     /// The last entry of each group's log.
     ends: Vec<Option<LogId>>,
+}
+
+impl Manifest {
+    fn of(layout: &Layout, past: Past, ends: Vec<Option<LogId>>) -> Self {
+        let &Layout { required_version, cluster, version: layout_version, retention, .. } = layout;
+        Self { required_version, cluster, layout_version, retention, past, ends }
+    }
 }
 
 /// Opens a backup as a restore does, and gives its number of shards.

@@ -25,7 +25,7 @@ use crate::protocol::Inner;
 use crate::raft::{Command, Entry, Group, Note};
 use crate::view::View;
 
-const LIMITS: Limits = Limits { bytes: 128 << 20, age: Duration::MAX };
+pub(super) const LIMITS: Limits = Limits { bytes: 128 << 20, age: Duration::MAX };
 
 pub async fn save(view: &View, dir: &Path) -> anyhow::Result<String> {
     let layout = view.layout().context("these nodes are in no cluster, or not in the same one")?;
@@ -48,14 +48,7 @@ pub async fn save(view: &View, dir: &Path) -> anyhow::Result<String> {
     let statuses = view.live().into_iter().map(|(_, status)| status);
     let past = statuses.max_by_key(|status| status.uptime_ms).context("no store node answers")?.past.clone();
     let ends = logs.iter().map(|log| log.last()).collect();
-    let manifest = Manifest {
-        required_version: latest.required_version,
-        cluster: latest.cluster,
-        layout_version: latest.version,
-        retention: latest.retention,
-        past,
-        ends,
-    };
+    let manifest = Manifest::of(&latest, past, ends);
     small::save(&dir.join(MANIFEST_FILE), &manifest).context("cannot write the manifest")?;
     let megabytes = logs.iter().map(|log| log.disk_bytes()).sum::<u64>().div_ceil(1_000_000);
     Ok(format!("Backed up cluster {} to {}: {fleet} shards, {megabytes} MB.", latest.cluster, dir.display()))

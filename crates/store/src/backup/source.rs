@@ -95,14 +95,7 @@ fn read_manifest(dir: &Path, sources: usize) -> anyhow::Result<Manifest> {
     }
     let layout = Owner::peek(dir)?.context("it is neither a finished backup nor a store node's data folder")?.layout;
     let (past, ends) = (TimeMemory::past_when_saved(dir), vec![None; layout.places.len()]);
-    Ok(Manifest {
-        required_version: layout.required_version,
-        cluster: layout.cluster,
-        layout_version: layout.version,
-        retention: layout.retention,
-        past,
-        ends,
-    })
+    Ok(Manifest::of(&layout, past, ends))
 }
 
 #[test]

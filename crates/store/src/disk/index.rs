@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use backtrail_api::{Docket, Entered};
+use backtrail_archive::Marks;
 use backtrail_model::TraceId;
 use foldhash::HashMap;
 use lsm_tree::compaction::filter::Context;
@@ -55,6 +56,7 @@ pub struct Saving {
     decrees: Arc<HashMap<u64, Arc<Entered>>>,
     void: BTreeSet<u64>,
     moves: Moves,
+    marks: Arc<Marks>,
 }
 
 pub struct Index {
@@ -73,8 +75,9 @@ pub struct Index {
     _archive: Arc<Decrees>,
     /// The positions of the packs that count as never written. They are saved after the [`Progress`].
     void: RwLock<BTreeSet<u64>>,
-    /// They are saved last.
+    /// These two are saved last.
     pub moves: RwLock<Moves>,
+    pub marks: RwLock<Arc<Marks>>,
 }
 
 impl Index {
@@ -91,7 +94,7 @@ impl Index {
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         let archive = Arc::new(Decrees(tree.clone()));
         let docket = Docket::on(Arc::<Decrees>::downgrade(&archive), archive.last_position()?);
-        let (progress, void, refusals_end, moves): (Progress, BTreeSet<u64>, Option<u64>, Moves) =
+        let (progress, void, refusals_end, moves, marks): (Progress, BTreeSet<u64>, Option<u64>, Moves, Marks) =
             decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
         Ok((
             Self {
@@ -107,6 +110,7 @@ impl Index {
                 _archive: archive,
                 void: void.into(),
                 moves: moves.into(),
+                marks: Arc::new(marks).into(),
             },
             progress,
         ))
@@ -196,6 +200,7 @@ impl Index {
             decrees: self.decrees.begin_save(),
             void: self.void.read().clone(),
             moves: self.moves.read().clone(),
+            marks: self.marks.read().clone(),
         }
     }
 
@@ -217,7 +222,8 @@ impl Index {
         Ok(())
     }
 
-    fn write(&self, Saving { placed, refusals, decrees, void, moves }: Saving, progress: Progress) -> io::Result<()> {
+    fn write(&self, saving: Saving, progress: Progress) -> io::Result<()> {
+        let Saving { placed, refusals, decrees, void, moves, marks } = saving;
         self.forget.advance(progress.horizon);
         let mut value = [0; 144];
         let keys = placed.iter().map(|(key, placed)| {
@@ -227,7 +233,7 @@ impl Index {
         let (last_decree, decrees) = (decrees.keys().max(), decrees::items(decrees.values().map(Arc::as_ref)));
         let last = (
             PROGRESS_KEY.into(),
-            crate::encode(&(progress, void, Some(self.refusals_end.load(Relaxed)), moves)).into(),
+            crate::encode(&(progress, void, Some(self.refusals_end.load(Relaxed)), moves, marks)).into(),
         );
         let mut sorted: Vec<(Slice, Slice)> = keys.chain(refusals).chain([last]).chain(decrees).collect();
         sorted.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
@@ -289,7 +295,7 @@ pub fn is_damage(error: &io::Error) -> bool {
 
 /// Older versions wrote fewer fields. Zeros after their value are the defaults, and are otherwise unread.
 fn padded(value: Slice) -> Slice {
-    [&value[..], &[0; 8]].concat().into()
+    [&value[..], &[0; 12]].concat().into()
 }
 
 pub(super) fn decode<T: serde::de::DeserializeOwned>(found: lsm_tree::Result<Option<Slice>>) -> io::Result<Option<T>> {

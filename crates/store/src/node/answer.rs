@@ -164,6 +164,8 @@ impl Context {
                 Ok(Message::answer(block.as_ref().map(drop), block.clone()))
             }
             Inner::UnmovedSince(shard) => plain(Box::pin(self.replica(shard)?.unmoved_since()).await?),
+            Inner::HasObject(path) => plain(Box::pin(self.has_object(&path)).await?),
+            Inner::Mark((shard, traces, mark)) => plain(Box::pin(self.replica(shard)?.mark(traces, mark)).await?),
             Inner::Votes => plain(self.votes()),
             Inner::Absences { shard, traces, current } => plain(self.absences_here(shard, traces, current).await?),
             Inner::Barrier(group) => plain(self.replica(group)?.barrier().await?.index),

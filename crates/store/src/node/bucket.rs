@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context as _;
 use async_trait::async_trait;
 use backtrail_api::{MovedTraces, Unavailable, Whole};
-use backtrail_archive::object_store::ObjectStore;
-use backtrail_archive::{Bucket, Shelf};
+use backtrail_archive::{Bucket, Mark, Marks, Shelf};
 use backtrail_model::{Category, TraceId};
-use backtrail_node::prometheus::IntCounter;
+use backtrail_node::Metrics;
+use backtrail_node::prometheus::{IntCounter, IntGaugeVec};
 use backtrail_pack::Extent;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
 
 use super::Context;
 use super::store::PATIENCE;
@@ -19,38 +21,53 @@ use crate::agreement::{Agreement, micros};
 use crate::protocol::{Inner, Request};
 use crate::raft::Group;
 use crate::rpc::Message;
-use crate::unavailable;
-
-/// Every node of a cluster must have the same bucket.
-///
-/// It takes old traces off the replicated disks. No flag sets it yet, and none should until the gaps that
-/// journal/moving-to-a-bucket.md lists are closed.
-#[derive(Clone, Debug)]
-pub struct BucketConfig {
-    pub objects: Arc<dyn ObjectStore>,
-    /// How long a trace stays in the log.
-    pub move_after: Duration,
-    /// The classes that are kept for less than the cluster's retention, once they have moved. A majority of the members decides.
-    pub class_retention: Vec<(Category, Duration)>,
-}
+use crate::{Config, unavailable};
 
 pub struct NodeBucket {
     pub bucket: Bucket,
+    pub location: String,
     pub move_after: Duration,
+    /// See [`Config::move_once_quiet_for`].
+    pub quiet: Duration,
     pub(super) class_retention: Vec<(Category, Duration)>,
+    /// The readers' threads. Signing, encrypting and checking a part would hold up Raft's for a second.
+    pub threads: Handle,
     pub moved_traces: IntCounter,
+    /// These have a series for each shard that this node leads.
+    pub age: IntGaugeVec,
+    pub overdue: IntGaugeVec,
 }
 
 impl NodeBucket {
-    pub(super) fn new(config: &BucketConfig, metrics: &backtrail_node::Metrics) -> Self {
-        let moved_traces =
-            metrics.counter("moved_traces_total", "Traces that this node moved to the bucket as leader.");
-        Self {
-            bucket: Bucket::new(config.objects.clone()),
-            move_after: config.move_after,
-            class_retention: config.class_retention.clone(),
-            moved_traces,
-        }
+    pub(super) fn open(config: &Config, metrics: &Metrics, threads: &Handle) -> anyhow::Result<Option<Self>> {
+        let age = "How far back a restore from the bucket would lack this shard's traces.";
+        let overdue =
+            "How long ago this shard's oldest trace should have reached the bucket, or a deleted one left it.";
+        let (age, overdue) = (
+            metrics.gauge_vec("bucket_age_seconds", age, &["shard"]),
+            metrics.gauge_vec("bucket_overdue_seconds", overdue, &["shard"]),
+        );
+        let Some(location) = &config.bucket else {
+            // The alert's rule finds it on every store.
+            overdue.with_label_values(&[""]).set(0);
+            return Ok(None);
+        };
+        Ok(Some(Self {
+            bucket: Bucket::new(location.open().context("--bucket")?),
+            location: location.to_string(),
+            move_after: config.move_after.max(config.move_once_quiet_for),
+            quiet: config.move_once_quiet_for,
+            class_retention: config.retention.iter().flat_map(|retention| retention.shorter.clone()).collect(),
+            threads: threads.clone(),
+            moved_traces: metrics.counter("moved_traces_total", "Traces that this node moved to the bucket as leader."),
+            age,
+            overdue,
+        }))
+    }
+
+    /// A move waits until the oldest entry is overdue by this long, so that its parts are few and large.
+    pub fn period(&self) -> Duration {
+        (self.move_after / 6).min(Duration::from_secs(600))
     }
 }
 
@@ -70,7 +87,7 @@ impl Context {
     }
 
     /// A class is kept for the shortest time that is long enough for a majority of all members. One that is silent wants the longest.
-    fn class_retention(&self, agreement: Agreement) -> impl Fn(Option<Category>) -> Duration + use<> {
+    pub(super) fn class_retention(&self, agreement: Agreement) -> impl Fn(Option<Category>) -> Duration + use<> {
         let layout = self.view.layout();
         let members = layout.iter().flat_map(|it| it.members.keys().filter(|node| !it.is_leaving(node)));
         let statuses: Vec<_> = members.map(|node| self.view.peer(node).fresh()).collect();
@@ -122,5 +139,13 @@ impl MovedTraces for Context {
 
     async fn shelf(&self, shard: u32) -> Result<Arc<Shelf>, Unavailable> {
         self.replica(shard)?.shelf(0).await
+    }
+
+    fn marks(&self, shard: u32) -> Result<Arc<Marks>, Unavailable> {
+        Ok(self.replica(shard)?.marks())
+    }
+
+    async fn mark(&self, shard: u32, traces: Vec<TraceId>, mark: Mark) -> Result<Result<(), String>, Unavailable> {
+        self.at_leader(shard, Inner::Mark((shard, traces, mark))).await
     }
 }

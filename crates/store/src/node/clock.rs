@@ -191,7 +191,7 @@ impl Context {
     }
 
     /// For this node's status.
-    pub(super) fn past(&self) -> Past {
+    pub fn past(&self) -> Past {
         self.time.lock().past.shifted(-self.wall_clock.steady_us())
     }
 

@@ -106,13 +106,20 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(config: &Config, node: &Node, address: String, lock: Arc<File>, readers: &Handle) -> Arc<Self> {
+    pub fn new(
+        config: &Config,
+        node: &Node,
+        address: String,
+        lock: Arc<File>,
+        readers: &Handle,
+    ) -> anyhow::Result<Arc<Self>> {
+        let bucket = super::bucket::NodeBucket::open(config, &node.metrics, readers)?;
         let dialer = Dialer::new(node.security.clone(), node.cluster_key);
         let view = View::start(dialer, Viewer::Node(address.clone(), readers.clone()), &config.peers);
         let machine = Arc::new(VmClock::open(&config.vmclock));
         let receipts =
             Receipts::open(&config.run_dir, &address, view.process, config.wall_clock.clone(), machine.clone());
-        Arc::new(Self {
+        Ok(Arc::new(Self {
             name: node.name.clone(),
             id: node_id(&address),
             receipts: receipts.into(),
@@ -124,12 +131,12 @@ impl Context {
             security: node.security.clone(),
             data_dir: config.data_dir.clone(),
             lock,
-            given_retention: config.retention,
+            given_retention: config.retention.as_ref().map(|retention| retention.longest),
             wall_clock: config.wall_clock.clone(),
             time: TimeMemory::load(&config.data_dir, &config.wall_clock).into(),
             rebuild_after: config.rebuild_after,
             forwards: config.api.forwarding.forward_to.is_some(),
-            bucket: config.bucket.as_ref().map(|bucket| super::bucket::NodeBucket::new(bucket, &node.metrics)),
+            bucket,
             has_moved: <_>::default(),
             max_disk: config.max_disk.unwrap_or(u64::MAX),
             started: Instant::now(),
@@ -156,7 +163,7 @@ impl Context {
             tidying: readers.clone().into(),
             api: <_>::default(),
             router: <_>::default(),
-        })
+        }))
     }
 
     /// Whether the data folder shows that it is a copy.

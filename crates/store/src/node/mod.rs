@@ -21,6 +21,7 @@ mod reads;
 mod restoring;
 mod retention;
 pub mod salvage;
+mod sharing;
 mod store;
 mod tally;
 pub mod triggered;
@@ -37,7 +38,7 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use backtrail_api::Api;
 use backtrail_node::{Listener, Node, Role, throttled};
-pub use bucket::BucketConfig;
+pub use bucket::NodeBucket;
 pub use clock::{TimeMemory, WallClock, boot_id};
 pub use context::Context;
 pub use folder::{Owner, bootstrap, bootstrap_in_zones, founding_layout, group_dir};
@@ -61,10 +62,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         config.listen
     );
     let address = config.advertise.clone().unwrap_or_else(|| listener.address().to_string());
-    ensure!(
-        config.bucket.is_none() || config.api.forwarding.forward_to.is_none(),
-        "a store with a bucket cannot forward"
-    );
+    config.check_bucket()?;
     config.peers.iter().chain([&address]).try_for_each(|peer| node.security.check_dialable(peer))?;
     let lock = folder::lock(&config.data_dir)?;
     let saved = Owner::load(&config.data_dir)?;
@@ -73,7 +71,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     }
     let threads = readers::Readers::start(config.worker_threads())?;
     let readers = threads.handle();
-    let context = Context::new(&config, &node, address, lock, readers);
+    let context = Context::new(&config, &node, address, lock, readers)?;
     context.recall(saved, &config.peers);
     context.view.export_metrics(&node.metrics);
     metrics::export_lags(&node.metrics, Arc::downgrade(&context));
@@ -86,6 +84,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     tokio::spawn(stop.clone().run_until_cancelled_owned(accept(listener, context.clone(), readers.clone())));
     let reason = tokio::select! {
         reason = context.until_expelled() => reason,
+        reason = context.until_bucket_is_foreign() => bail!(reason),
         result = serve(config, node, &context, readers, shutdown.clone(), &stop) => return result,
     };
     // It serves no more, but the other voters may have yet to hear it.

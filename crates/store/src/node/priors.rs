@@ -36,7 +36,7 @@ impl Context {
         let replica = self.replica(shard)?;
         replica.barrier().await?;
         let ruled_through = replica.docket()?.last_position();
-        let histories: Vec<_> = replica.histories(traces).await?.into_iter().map(History::revisions).collect();
+        let histories: Vec<_> = replica.unmarked_histories(traces).await?.into_iter().map(History::revisions).collect();
         let seals = histories.iter().flat_map(|revisions| chain(revisions));
         let mut places: Vec<_> = seals.map(|seal| (seal.position, seal.location.block)).collect();
         places.sort_unstable_by_key(|(position, block)| (*position, block.offset));

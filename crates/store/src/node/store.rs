@@ -84,10 +84,12 @@ impl Context {
         let (slow, quick): (Vec<_>, Vec<_>) = holders.map(|(peer, _)| peer).partition(|peer| peer.is_slow());
         let horizons = live.iter().filter_map(|(_, status)| Some(status.replica(shard)?.horizon.position));
         let (horizon, mut most) = (horizons.max().unwrap_or(0), vec![Vec::new(); traces.len()]);
+        let mut deleted = Vec::new();
         for peers in [quick, slow] {
             let calls = peers.iter().map(|peer| peer.questions.call::<Vec<History>>(request.clone(), patience));
             for (histories, _) in join_all(calls).await.into_iter().flatten() {
-                for (most, history) in most.iter_mut().zip(histories) {
+                for (place, (most, history)) in most.iter_mut().zip(histories).enumerate() {
+                    deleted.extend(matches!(history, History::Deleted(_)).then_some(place));
                     let History::Revisions(revisions) = history else { continue };
                     let is_kept = revisions.iter().flat_map(Revision::entries).all(|part| part.position > horizon);
                     if is_kept && Revision::count(&revisions) > Revision::count(most) {
@@ -99,6 +101,7 @@ impl Context {
                 break;
             }
         }
+        deleted.into_iter().for_each(|place| most[place].clear());
         most.iter_mut().flatten().for_each(|revision| revision.is_unconfirmed = true);
         most
     }
@@ -312,6 +315,11 @@ impl Store for Context {
         if has_quorum { self.act_on(&poll).expired_before_us } else { 0 }
     }
 
+    fn retentions(&self) -> backtrail_api::Retentions {
+        let retention = self.class_retention(self.poll_clocks().agreement);
+        backtrail_model::Category::ALL.map(|class| retention(Some(class)))
+    }
+
     async fn keep(&self, keep: Keep) -> Result<(), Unavailable> {
         self.at_leader(self.layout()?.fleet_group(), Inner::Keep(keep.into())).await
     }
@@ -401,6 +409,8 @@ impl Store for Context {
             .map(|(name, weight, build)| json!({ "name": name, "weight": weight, "build": build }));
         let down = self.notes.down_coordinators(poll.agreement.unix_us).into_iter();
         let down = down.map(|(name, silence)| json!({ "name": name, "silent_ms": silence.as_millis() as u64 }));
+        let by_class = backtrail_model::Category::ALL.into_iter().zip(self.retentions());
+        let by_class = by_class.map(|(class, time)| (class.name().into(), time.as_secs().into()));
         json!({
             "id": layout.cluster.to_string(),
             "cluster_version": layout.cluster_version,
@@ -412,6 +422,8 @@ impl Store for Context {
             "missing_replicas": self.missing_replicas(&layout),
             "leaderless_groups": self.leaderless_groups(&layout),
             "retention_seconds": poll.agreement.retention.as_secs(),
+            "class_retention_seconds": serde_json::Map::from_iter(by_class),
+            "has_bucket": self.moved().is_some(),
         })
     }
 }

@@ -26,10 +26,16 @@ use crate::{blocking, disk};
 const MEASURE_REST: u32 = 500;
 const SHORTEST_REST: Duration = Duration::from_secs(2);
 const LONGEST_REST: Duration = Duration::from_secs(30);
-/// Each node reads all of its logs at this pace, first after the short pause and then after each long one.
-const SCRUB_BYTES_PER_S: f64 = 16e6;
+/// Each node reads all of its logs once in this time, at no less than this pace, from shortly after its start.
+const SCRUB_PERIOD: Duration = Duration::from_secs(6 * 3600);
+const LEAST_SCRUB_BYTES_PER_S: f64 = 16e6;
 const FIRST_SCRUB: Duration = Duration::from_secs(60);
-const BETWEEN_SCRUBS: Duration = Duration::from_secs(6 * 3600);
+
+/// How long to rest after a read of so many bytes, out of so many. The reads get at most half of the disk's time.
+fn scrub_rest(bytes: usize, took: Duration, all_bytes: u64) -> Duration {
+    let bytes_per_s = LEAST_SCRUB_BYTES_PER_S.max(all_bytes as f64 / SCRUB_PERIOD.as_secs_f64());
+    Duration::from_secs_f64(bytes as f64 / bytes_per_s).saturating_sub(took).max(took)
+}
 
 pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken) {
     let chores = async {
@@ -186,11 +192,14 @@ impl Context {
     async fn scrub(&self) {
         sleep(FIRST_SCRUB).await;
         loop {
+            let (began, all_bytes) = (Instant::now(), self.replicas().iter().map(|it| it.log.disk_bytes()).sum());
             for group in 0..=self.view.wait_for_layout().await.fleet_group() {
                 let (mut next, end) = (0, self.replica(group).map_or(0, |replica| replica.applied().next_index()));
                 while let Some(replica) = self.replica(group).ok().filter(|_| next < end) {
                     next = next.max(replica.log.purged().next_index());
+                    let reading = Instant::now();
                     let entries = replica.entries(next..end.max(next + 1)).await.unwrap_or_default();
+                    let took = reading.elapsed();
                     let bytes: usize = entries.iter().map(|entry| entry_len(entry).max(4096)).sum();
                     next += entries.len().max(1) as u64;
                     for entry in entries.iter().filter(|_| replica.leadership().is_ok()) {
@@ -200,10 +209,19 @@ impl Context {
                         }
                     }
                     drop((replica, entries));
-                    sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S)).await;
+                    sleep(scrub_rest(bytes, took, all_bytes)).await;
                 }
             }
-            sleep(BETWEEN_SCRUBS).await;
+            sleep(SCRUB_PERIOD.saturating_sub(began.elapsed())).await;
         }
     }
+}
+
+#[test]
+fn logs_of_any_size_are_read_in_six_hours_if_half_of_the_disks_time_allows() {
+    let hours = |all_bytes: u64, disk_bytes_per_s: f64| {
+        let took = Duration::from_secs_f64(1e6 / disk_bytes_per_s);
+        ((took + scrub_rest(1_000_000, took, all_bytes)).as_secs_f64() * all_bytes as f64 / 1e6 / 3600.0).round()
+    };
+    assert_eq!([hours(58e9 as u64, 1e9), hours(5.8e12 as u64, 1e9), hours(5.8e12 as u64, 250e6)], [1.0, 6.0, 13.0]);
 }

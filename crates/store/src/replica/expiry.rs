@@ -147,10 +147,12 @@ impl Replica {
     }
 
     pub(super) fn shard_base(&self, last: Option<LogId>) -> Base {
+        self.base_with(last, self.horizon())
+    }
+
+    pub(super) fn base_with(&self, last: Option<LogId>, horizon: Horizon) -> Base {
         let membership = last.map(|id| self.log.membership_at(id.index)).unwrap_or_default();
-        let mut state = crate::encode(&self.horizon());
-        let moved = self.index.as_ref().zip(last).and_then(|(index, last)| index.moves.read().as_of(last.index));
-        state.extend(moved.iter().flat_map(crate::encode));
+        let state = [crate::encode(&horizon), self.for_base(last.index().unwrap_or(0))].concat();
         Base { last, membership, state: state.into() }
     }
 
@@ -204,7 +206,7 @@ impl Replica {
             if self.index.is_none() {
                 continue;
             }
-            self.follow_leaders_horizon();
+            self.note_service(self.follow_leaders_horizon().is_some());
             self.release_forwarded().await;
             self.propose_horizon(&mut examined).await.ok();
         }
@@ -218,6 +220,7 @@ impl Replica {
             return Ok(());
         }
         *examined = Instant::now();
+        let Ok(_marking) = self.shelving.marking.try_lock() else { return Ok(()) };
         let Some(horizon) = self.next_horizon(agreement).await else { return Ok(()) };
         self.commit_horizon(leader, horizon).await
     }
@@ -234,7 +237,8 @@ impl Replica {
         let Agreement { unix_us, expired_before_us, .. } = agreement;
         let (replica, after) = (self.clone(), self.horizon().position);
         let position = blocking(move || replica.log.last_older(after, expired_before_us, unix_us)).await?;
-        Some(horizon_at(position, agreement))
+        let position = position.min(self.first_kept_position().await.ok()? - 1);
+        (position > after).then(|| horizon_at(position, agreement))
     }
 }
 

@@ -63,6 +63,8 @@ impl Replica {
         let last = context.view.leader(body.shard).and_then(|it| Testimony::of(it.fresh()?.replica(body.shard)?)?.last);
         if generation_of(last) > generation_of(Some(body_id(body)))
             && self.index.as_ref().is_some_and(|index| !index.is_void(position))
+            // The body of a head that has moved is deleted before its time.
+            && self.last_move().is_none_or(|(_, moved)| position > moved.through)
             && context.at_leader(body.shard, Inner::HasLostBody(body)).await == Ok(true)
         {
             throttled!(

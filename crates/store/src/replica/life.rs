@@ -140,7 +140,7 @@ impl Replica {
             end = steering => end,
             end = self.expire() => end,
             end = self.keep_expired() => end,
-            end = self.keep_moving() => end,
+            end = self.tend_bucket() => end,
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use backtrail_api::{Absence, Glance, Losses, Revision, Stored, Unavailable};
+use backtrail_archive::Marks;
 use backtrail_model::TraceId;
 use backtrail_pack::Directory;
 use foldhash::HashMap;
@@ -18,6 +19,7 @@ pub(super) struct Lookup<'a> {
     replica: &'a Replica,
     pub index: &'a Index,
     horizon: Horizon,
+    pub marks: Arc<Marks>,
     /// See [`Replica::refoundings`].
     refoundings: Vec<u64>,
 }
@@ -43,7 +45,7 @@ impl Lookup<'_> {
         Some(date)
     }
 
-    /// For the last seal of a trace that has moved. Any void entry may have been a sequel, since nothing moves past one.
+    /// For the last seal of a trace that has moved. Any void entry that is still in the log may have been a sequel.
     pub fn note_losses_of_moved(&self, last: &mut Revision) {
         last.may_have_lost_next = Some(last.seal.position) < self.refoundings.last().copied()
             || !self.index.void_after(self.horizon.position).is_empty();
@@ -78,13 +80,33 @@ impl Lookup<'_> {
         Ok(if self.has_expired_seal(trace)? { history } else { History::MaybeLost })
     }
 
+    /// The history that readers get.
+    fn marked_history(&self, trace: TraceId) -> io::Result<History> {
+        if let Some(unix_us) = self.marks.deleted_at(trace) {
+            return Ok(History::Deleted(unix_us));
+        }
+        let mut history = self.history(trace)?;
+        if let History::Revisions(revisions) = &mut history
+            && let Some(first) = revisions.first_mut()
+        {
+            first.lifetime.is_kept = self.marks.is_kept(trace);
+        }
+        Ok(history)
+    }
+
+    /// Whether the trace's first seal was left out of a move, since no replica could read it.
+    fn was_lost_in_move(&self, trace: TraceId) -> io::Result<bool> {
+        let first = self.index.get(Key::Revision(trace, 1))?;
+        Ok(first.is_some_and(|first| self.refoundings.contains(&first.stored.position)))
+    }
+
     fn has_expired_seal(&self, trace: TraceId) -> io::Result<bool> {
         Ok(self.index.get(Key::Revision(trace, 1))?.is_some_and(|it| it.stored.position <= self.horizon.position))
     }
 
     /// `None` if the trace may have been lost.
     fn glance(&self, trace: TraceId) -> io::Result<Option<Glance>> {
-        Ok(match self.history(trace)? {
+        Ok(match self.marked_history(trace)? {
             History::MaybeLost => None,
             History::Revisions(none) if none.is_empty() && self.may_have_lost_next(trace, &[])? => None,
             history => Some(Glance::of(&history.revisions())),
@@ -94,11 +116,13 @@ impl Lookup<'_> {
     /// `None` if a lost log entry may have held the trace.
     fn absence(&self, trace: TraceId) -> io::Result<Option<Absence>> {
         let otherwise = if self.may_have_lost_next(trace, &[])? { Absence::MaybeLost } else { Absence::Unknown };
-        let (history, filed) = (self.history(trace)?, self.index.refusals(trace, self.horizon)?);
+        let (history, filed) = (self.marked_history(trace)?, self.index.refusals(trace, self.horizon)?);
         Ok(match history {
             // It lacks a chunk, which may have been lost with the start of a restored log.
             History::Expired if otherwise == Absence::MaybeLost && !self.has_expired_seal(trace)? => Some(otherwise),
+            History::Expired if self.was_lost_in_move(trace)? => Some(Absence::MaybeLost),
             History::Expired => Some(Absence::Expired),
+            History::Deleted(unix_us) => Some(Absence::Deleted(unix_us)),
             History::MaybeLost => None,
             // It has been stored since the caller looked.
             History::Revisions(revisions) if !revisions.is_empty() => Some(Absence::Pending),
@@ -151,7 +175,7 @@ impl Replica {
     ) -> Result<T, Unavailable> {
         let look_up = |replica: &Replica| {
             replica.read_index(|index, horizon| {
-                read(Lookup { replica, index, horizon, refoundings: replica.refoundings() })
+                read(Lookup { replica, index, horizon, marks: replica.marks(), refoundings: replica.refoundings() })
             })
         };
         self.read_disk(look_up).await?
@@ -164,11 +188,24 @@ impl Replica {
 
     /// Every read of a trace begins here.
     pub async fn histories(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<History>, Unavailable> {
+        self.histories_by(traces, |lookup, trace| lookup.marked_history(trace)).await
+    }
+
+    /// As a seal's base counts them, which includes the seals of a deleted trace.
+    pub async fn unmarked_histories(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<History>, Unavailable> {
+        self.histories_by(traces, |lookup, trace| lookup.history(trace)).await
+    }
+
+    async fn histories_by(
+        self: &Arc<Self>,
+        traces: Vec<TraceId>,
+        history: fn(&Lookup, TraceId) -> io::Result<History>,
+    ) -> Result<Vec<History>, Unavailable> {
         if traces.is_empty() {
             return Ok(Vec::new());
         }
         self.look_up(move |lookup| {
-            let histories = traces.iter().map(|&trace| lookup.history(trace)).collect::<io::Result<Vec<_>>>()?;
+            let histories = traces.iter().map(|&trace| history(&lookup, trace)).collect::<io::Result<Vec<_>>>()?;
             lookup.replica.check_owners(&traces, &histories).map(|()| histories)
         })
         .await

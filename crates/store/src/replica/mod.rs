@@ -180,6 +180,7 @@ impl Replica {
             }
             is_kept = !command.pack.is_empty()
                 || matches!(note, Note::Refusals(_) | Note::Decree(..) | Note::Lost | Note::Refounded);
+            self.shelving.applied_bytes.fetch_add(command.pack.len() as u64, Relaxed);
             self.apply_command(note, command, entry.log_id.index)?;
         } else if let Some(membership) = membership_of(entry) {
             *self.applied_membership.lock() = membership;
@@ -223,7 +224,11 @@ impl Replica {
             }
             Note::Body => self.expiring.may_hold_body(position),
             Note::Forwarded(position) => self.note_forwarded(position),
-            Note::Expire(horizon) => self.expiring.advance(horizon),
+            Note::Expire(horizon) => {
+                self.expiring.advance(horizon);
+                self.forget_marks(horizon);
+            }
+            Note::Mark((traces, mark)) => self.apply_mark(&traces, mark, command.unix_us),
             Note::Moved(moved) => self.apply_move(position, moved),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
             Note::RemoveHost(host) => self.fleet.lock().fleet.remove_host(host, command.unix_us / 1000),
@@ -274,10 +279,7 @@ impl Replica {
         if !state.is_empty() && self.index.is_some() {
             let (horizon, rest) = postcard::take_from_bytes(state).map_err(io::Error::other)?;
             self.follow_horizon(horizon);
-            if !rest.is_empty() {
-                let (position, moved) = postcard::from_bytes(rest).map_err(io::Error::other)?;
-                self.apply_move(position, moved);
-            }
+            self.restore_from_base(rest, last <= self.log.base_last())?;
         } else if !state.is_empty() {
             let (state, reigns) = FleetState::decode(state)?;
             *self.reigns.lock() = reigns;

@@ -184,7 +184,9 @@ fn stands_for_pair(partner: &Testimony, pair: BTreeSet<u64>, committed: Option<L
 impl Replica {
     pub(super) fn open(context: Arc<Context>, group: Group) -> io::Result<Arc<Self>> {
         let is_shard = context.view.layout().is_some_and(|layout| group < layout.shards());
-        let limits = segment_limits(is_shard, context.retention());
+        // A segment is closed within a sixth of the time after which its traces move.
+        let in_log = context.bucket.as_ref().map_or(Duration::MAX, |bucket| bucket.period() * 16);
+        let limits = segment_limits(is_shard, context.retention().min(in_log));
         let is_sole_member = context.view.layout().is_some_and(|layout| layout.is_sole_member(&context.address));
         let holder = Holder { node: context.id, is_sole_member };
         let log = Log::open_for(Some(holder), &context.group_dir(group), limits, context.lock.clone())?;

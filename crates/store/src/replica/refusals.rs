@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use backtrail_api::Unavailable;
+use backtrail_archive::Shelf;
 use backtrail_model::TraceId;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -13,10 +14,14 @@ use super::Replica;
 use crate::disk::index::Index;
 use crate::fleet::{Refusals, Row, Sifted, sift};
 use crate::raft::Note;
-use crate::shard::{self, Catalog, Horizon, Key};
+use crate::shard::{self, Catalog, History, Horizon, Key};
 
-fn is_stored(index: &Index, trace: TraceId, horizon: Horizon) -> io::Result<bool> {
-    shard::history(index, trace, horizon).map(|found| !found.revisions().is_empty())
+/// The log calls a moved trace expired.
+fn is_stored(index: &Index, shelf: &Shelf, trace: TraceId, horizon: Horizon) -> io::Result<bool> {
+    Ok(match shard::history(index, trace, horizon)? {
+        History::Expired => shelf.may_hold(trace),
+        found => !found.revisions().is_empty(),
+    })
 }
 
 impl Replica {
@@ -33,18 +38,21 @@ impl Replica {
         let _filing = self.filing.try_lock().map_err(|_| self.problem("is still filing earlier refusals"))?;
         let (leader, since) = (self.leadership()?, self.applied().next_index());
         let traces: HashSet<TraceId> = rows.iter().map(|(_, row)| row.trace).collect();
+        let shelf = self.last_shelf();
         let looking = self.with_index(move |index, horizon| {
-            let look_up = |trace| Ok((trace, (is_stored(index, trace, horizon)?, index.refusals(trace, horizon)?)));
+            let look_up =
+                |trace| Ok((trace, (is_stored(index, &shelf, trace, horizon)?, index.refusals(trace, horizon)?)));
             traces.into_iter().map(look_up).collect()
         });
         let found: HashMap<_, _> = looking.await?;
         let unstored = found.iter().filter(|(_, (was_stored, _))| !was_stored).map(|(trace, _)| *trace);
         let _claim = self.claim(unstored.collect()).await?;
+        let shelf = self.last_shelf();
         let sifting = self.with_index(move |index, horizon| {
             sift(&rows, |trace| {
                 let (was_stored, filed) = found[&trace].clone();
                 let may_be_new = !was_stored && index.get_since(Key::Revision(trace, 1), since)?.is_some();
-                Ok((was_stored || may_be_new && is_stored(index, trace, horizon)?, filed))
+                Ok((was_stored || may_be_new && is_stored(index, &shelf, trace, horizon)?, filed))
             })
         });
         let Sifted { overturned, filed } = sifting.await?;

@@ -167,7 +167,7 @@ impl RaftStateMachine<Types> for Storage {
 }
 
 impl Replica {
-    fn fleet_base(&self) -> Base {
+    pub(super) fn fleet_base(&self) -> Base {
         let _applying = self.applying.lock();
         let (last, membership) = (self.applied(), self.applied_membership.lock().clone());
         let reigns = self.reigns.lock().clone();

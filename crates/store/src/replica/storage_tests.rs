@@ -25,7 +25,7 @@ fn context(dir: &TempDir) -> std::sync::Arc<Context> {
     let config = Flags::parse_from(["store", "--data-dir", dir.path().to_str().unwrap()]).config;
     let (node, lock) = (Node::new(&config.node, Role::Store).unwrap(), File::open(dir.path()).unwrap());
     // A node polls its own address, and nothing can listen at port zero.
-    Context::new(&config, &node, "127.0.0.1:0".into(), lock.into(), &Handle::current())
+    Context::new(&config, &node, "127.0.0.1:0".into(), lock.into(), &Handle::current()).unwrap()
 }
 
 /// Builds a replica of the fleet's kind. A shard's has the same log, but the suite expects a snapshot to stand for all

@@ -35,16 +35,20 @@ impl Replica {
         if self.context.forwards { self.unforwarded.released.load(Relaxed) } else { u64::MAX }
     }
 
+    /// The position before the first commit that has not been forwarded, or `position` if that is known to be passed.
+    pub(super) async fn passed_by_forwarding(self: &Arc<Self>, position: u64) -> u64 {
+        let forwarded = self.forwarded.load(Relaxed);
+        if !self.context.forwards || forwarded >= position {
+            return position;
+        }
+        let next = self.commits(forwarded, 1).await;
+        next.map_or(forwarded, |next| next.first().map_or(position, |commit| commit.position - 1))
+    }
+
     /// Releases what has expired, up to the first commit that has not been forwarded.
     pub(super) async fn release_forwarded(self: &Arc<Self>) {
         let horizon = self.horizon().position.min(self.applied().index().unwrap_or(0));
-        let forwarded = self.forwarded.load(Relaxed);
-        let passed = if !self.context.forwards || forwarded >= horizon {
-            horizon
-        } else {
-            let next = self.commits(forwarded, 1).await;
-            next.map_or(forwarded, |next| next.first().map_or(horizon, |commit| commit.position - 1))
-        };
+        let passed = self.passed_by_forwarding(horizon).await;
         let unheard_since = {
             let mut since = self.unforwarded.unheard_since.lock();
             *since = (passed < horizon).then(|| since.unwrap_or_else(Instant::now));

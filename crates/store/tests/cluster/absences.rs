@@ -254,7 +254,7 @@ async fn a_replica_that_was_away_does_not_bring_back_what_has_expired() {
     cluster.await_voters(2).await;
     for node in 0..2 {
         cluster.stop(node).await;
-        cluster.stores[node].config.retention = Some(Duration::from_secs(1));
+        cluster.stores[node].config.retention = Some(Duration::from_secs(1).into());
         cluster.run(node);
         writer.store_unrivalled().await;
     }
@@ -301,7 +301,7 @@ async fn a_busy_node_without_a_quorum_still_serves_the_traces_that_it_has() {
 
 /// One shard whose only trace has expired, and is in no log any more.
 async fn with_a_deleted_trace(nodes: usize) -> (Cluster, Writer, TraceId) {
-    let mut cluster = Cluster::plan(nodes, |config| config.retention = Some(Duration::from_secs(1)));
+    let mut cluster = Cluster::plan(nodes, |config| config.retention = Some(Duration::from_secs(1).into()));
     cluster.found(1).await;
     let mut writer = cluster.writer();
     let trace = writer.store_unrivalled().await;

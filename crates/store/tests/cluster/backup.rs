@@ -206,7 +206,7 @@ async fn copies_of_data_folders_from_different_times_are_restored_from_each_grou
 
 #[tokio::test]
 async fn a_restore_keeps_the_retention_and_counts_no_time_since_the_backup() {
-    let mut cluster = Cluster::start(1, |config| config.retention = Some(Duration::from_secs(600))).await;
+    let mut cluster = Cluster::start(1, |config| config.retention = Some(Duration::from_secs(600).into())).await;
     let mut writer = cluster.writer();
     writer.store(10).await;
     let backup = cluster.back_up().await;
@@ -227,7 +227,7 @@ async fn a_restore_keeps_the_retention_and_counts_no_time_since_the_backup() {
 
 #[tokio::test]
 async fn a_store_that_has_dropped_expired_segments_is_restored_from_its_bases() {
-    let mut cluster = Cluster::plan(1, |config| config.retention = Some(Duration::from_secs(16)));
+    let mut cluster = Cluster::plan(1, |config| config.retention = Some(Duration::from_secs(16).into()));
     cluster.found(1).await;
     let mut writer = cluster.writer();
     writer.store(5).await;
@@ -235,7 +235,7 @@ async fn a_store_that_has_dropped_expired_segments_is_restored_from_its_bases() 
     let is_spent = |log: &PathBuf| std::fs::read(log).is_ok_and(|bytes| !has_pack(&bytes));
     until("their segments have gone", async || cluster.logs(0, 0).iter().all(is_spent)).await;
     cluster.stop(0).await;
-    cluster.stores[0].config.retention = Some(Duration::from_secs(3600));
+    cluster.stores[0].config.retention = Some(Duration::from_secs(3600).into());
     cluster.run(0);
     let expired = std::mem::take(&mut writer.stored);
     writer.store(5).await;

@@ -29,7 +29,7 @@ fn reboot(cluster: &Cluster, node: usize) {
 
 #[tokio::test]
 async fn all_clocks_days_ahead_delete_nothing_even_across_a_reboot_and_real_time_still_does() {
-    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(600))).await;
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(600).into())).await;
     let mut writer = cluster.writer();
     writer.store(10).await;
     set_errors(&cluster, FOUR_DAYS);
@@ -57,7 +57,7 @@ async fn a_clock_that_is_behind_does_not_date_traces_after_an_outage() {
     const BEHIND_S: i64 = 4000;
     const OUTAGE_S: i64 = 3000;
     for is_reboot in [false, true] {
-        let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(86_400))).await;
+        let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(86_400).into())).await;
         let mut writer = cluster.writer();
         cluster.stores[1].config.wall_clock.set_error(-BEHIND_S);
         writer.store(3).await;
@@ -94,7 +94,7 @@ async fn a_clock_that_is_behind_does_not_date_traces_after_an_outage() {
 #[tokio::test]
 async fn a_node_that_missed_a_jump_back_does_not_have_the_traces_of_that_time_expire() {
     for is_reboot in [false, true] {
-        let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(600))).await;
+        let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(600).into())).await;
         let mut writer = cluster.writer();
         until("the time is saved", async || cluster.data(2).join("time").exists()).await;
         cluster.stop(2).await;

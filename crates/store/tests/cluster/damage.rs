@@ -163,7 +163,7 @@ async fn a_lone_node_goes_on_without_a_damaged_entry_of_the_fleet() {
 #[tokio::test]
 async fn a_damaged_entry_that_the_others_have_dropped_is_replaced_by_their_snapshot() {
     // The fleet's segments close after a sixteenth of the retention.
-    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(48))).await;
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(48).into())).await;
     let (fleet, mut found) = (crate::harness::SHARDS, None);
     until("a stopped node has a committed entry", async || {
         let marker = trigger(&cluster, 0).await;
@@ -325,7 +325,7 @@ async fn one_of_a_pair_keeps_the_only_copy_of_what_it_committed_after_its_mark()
 /// No group has a leader until every voter has been heard, and the fleet's base holds the roster.
 #[tokio::test]
 async fn nodes_that_all_restart_do_not_wait_for_ever_for_one_whose_base_is_damaged() {
-    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(48))).await;
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(48).into())).await;
     let mut writer = cluster.writer();
     writer.report("kept", 1, <_>::default()).await;
     let folder = cluster.data(0).join(format!("group-{}", crate::harness::SHARDS));

@@ -14,7 +14,7 @@ const LONG_ENOUGH: Duration = Duration::from_secs(4);
 
 /// Short, so that leaders look for expired entries often. No test runs for this long.
 fn ten_minutes(config: &mut backtrail_store::Config) {
-    config.retention = Some(Duration::from_secs(600));
+    config.retention = Some(Duration::from_secs(600).into());
 }
 
 fn set_clock(cluster: &Cluster, node: usize, error_s: i64) {
@@ -107,7 +107,7 @@ async fn one_short_retention_is_outvoted_and_a_second_makes_a_majority() {
     let mut writer = cluster.writer();
     let shorten = async |cluster: &mut Cluster, node: usize| {
         cluster.stop(node).await;
-        cluster.stores[node].config.retention = Some(Duration::from_secs(1));
+        cluster.stores[node].config.retention = Some(Duration::from_secs(1).into());
         cluster.run(node);
         cluster.settle().await;
     };
@@ -127,7 +127,9 @@ async fn one_short_retention_is_outvoted_and_a_second_makes_a_majority() {
 /// goes down, and one that has never heard it gives the cluster's retention.
 async fn retention_without_the_last_node(nodes: usize, removed: usize) -> u64 {
     let mut cluster = Cluster::plan(nodes, ten_minutes);
-    cluster.stores[..nodes / 2].iter_mut().for_each(|store| store.config.retention = Some(Duration::from_secs(60)));
+    cluster.stores[..nodes / 2]
+        .iter_mut()
+        .for_each(|store| store.config.retention = Some(Duration::from_secs(60).into()));
     cluster.found(1).await;
     let remove = |node| cluster.admin(backtrail_store::admin::Action::Remove { address: cluster.address(node) });
     futures::future::try_join_all((0..removed).map(remove)).await.unwrap();

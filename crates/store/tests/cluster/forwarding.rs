@@ -30,7 +30,7 @@ async fn expire_unforwarded(max_disk: Option<u64>) -> (Cluster, Vec<Vec<PathBuf>
         cluster.stop(node).await;
         segments.push((0..SHARDS).flat_map(|shard| cluster.logs(node, shard)).collect());
         cluster.stores[node].config.api.forwarding.forward_to = (node > 0).then(|| url.parse().unwrap());
-        cluster.stores[node].config.retention = Some(Duration::from_secs(1));
+        cluster.stores[node].config.retention = Some(Duration::from_secs(1).into());
         cluster.stores[node].config.max_disk = max_disk;
     }
     (0..3).for_each(|node| cluster.run(node));
@@ -64,7 +64,7 @@ async fn a_full_follower_counts_what_it_deletes_under_a_leader_that_does_not_for
         cluster.stop(node).await;
         let config = &mut cluster.stores[node].config;
         (config.api.forwarding.forward_to, config.max_disk) = (Some(url.parse().unwrap()), Some(1));
-        config.retention = Some(Duration::from_secs(1));
+        config.retention = Some(Duration::from_secs(1).into());
         cluster.run(node);
         cluster.settle().await;
     }

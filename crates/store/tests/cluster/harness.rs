@@ -95,13 +95,15 @@ impl Cluster {
             data_dir: self.dir.path().join(format!("store-{node}")),
             run_dir: tempfile::tempdir_in(&self.run_dir).unwrap().keep(),
             peers: self.addresses(),
-            retention: Some(Duration::from_secs(3600)),
+            retention: Some(Duration::from_secs(3600).into()),
             max_disk: None,
             rebuild_after: Duration::from_secs(600),
             threads: None,
             vmclock: self.dir.path().join(format!("vmclock-{node}")),
             wall_clock: Default::default(),
             bucket: None,
+            move_after: Duration::from_secs(3600),
+            move_once_quiet_for: Duration::ZERO,
             api: Default::default(),
         };
         (self.settings)(&mut config);
@@ -246,6 +248,19 @@ impl Cluster {
     pub async fn get(&self, node: usize, path: &str) -> (u16, Value) {
         let Ok(response) = self.http.get(self.url(node, path)).send().await else { return (0, Value::Null) };
         (response.status().as_u16(), response.json().await.unwrap_or_default())
+    }
+
+    /// As `get`, for the first answer to a change that is not 503.
+    pub async fn change(&self, method: &str, path: &str) -> (u16, Value) {
+        let mut answer = (0, Value::Null);
+        until(&format!("{method} {path} is answered"), async || {
+            let request = self.http.request(method.parse().unwrap(), self.url(self.up()[0], path));
+            let response = request.send().await.unwrap();
+            answer = (response.status().as_u16(), response.json().await.unwrap_or_default());
+            answer.0 != 503
+        })
+        .await;
+        answer
     }
 
     /// A node's entry in another's account of the cluster.

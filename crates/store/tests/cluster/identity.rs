@@ -164,14 +164,14 @@ async fn nodes_that_are_given_no_retention_keep_the_clusters() {
     assert_eq!(kept(&cluster, 0).await, Duration::from_secs(72 * 3600));
     cluster.stop(0).await;
     (0..2).for_each(|_| _ = cluster.add());
-    (cluster.stores[0].config.retention, cluster.stores[0].config.peers) = (Some(MONTH), cluster.addresses());
+    (cluster.stores[0].config.retention, cluster.stores[0].config.peers) = (Some(MONTH.into()), cluster.addresses());
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
     assert_eq!(kept(&cluster, 1).await, MONTH);
 
     for given in [None, Some(Duration::from_secs(1))] {
         stop_all(&mut cluster).await;
-        cluster.stores[0].config.retention = given;
+        cluster.stores[0].config.retention = given.map(Into::into);
         (0..3).for_each(|node| cluster.run(node));
         cluster.settle().await;
         assert_eq!(kept(&cluster, 0).await, MONTH, "one node was given {given:?}");
@@ -179,7 +179,7 @@ async fn nodes_that_are_given_no_retention_keep_the_clusters() {
 
     // A majority shortens it, also for the node that has no setting.
     stop_all(&mut cluster).await;
-    (0..2).for_each(|node| cluster.stores[node].config.retention = Some(MONTH / 2));
+    (0..2).for_each(|node| cluster.stores[node].config.retention = Some((MONTH / 2).into()));
     (0..3).for_each(|node| cluster.run(node));
     let told = async || cluster.get(2, "/api/v1/cluster").await.1["stores"].take();
     let has_shorter = |store: &serde_json::Value| store["retention_seconds"] == (MONTH / 2).as_secs();
@@ -249,10 +249,10 @@ async fn abandoned_nodes_that_start_with_a_member_that_missed_the_abandon_do_not
 #[tokio::test]
 async fn an_empty_node_casts_no_vote_for_the_default_retention() {
     const MONTH: Duration = Duration::from_secs(30 * 86_400);
-    let mut cluster = Cluster::start(3, |config| config.retention = Some(MONTH)).await;
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(MONTH.into())).await;
     stop_all(&mut cluster).await;
     for (node, given) in [None, Some(Duration::from_secs(3600)), None].into_iter().enumerate() {
-        cluster.stores[node].config.retention = given;
+        cluster.stores[node].config.retention = given.map(Into::into);
         cluster.run(node);
     }
     cluster.settle().await;

@@ -126,7 +126,7 @@ async fn until_in_doubt(cluster: &Cluster) {
 
 /// The memo comes once the fleet's group has dropped the log of that time.
 async fn roll_back_a_host(nodes: usize, has_another: bool) {
-    let mut cluster = Cluster::start(nodes, |config| config.retention = Some(Duration::from_secs(16))).await;
+    let mut cluster = Cluster::start(nodes, |config| config.retention = Some(Duration::from_secs(16).into())).await;
     let (mut writer, all) = (cluster.writer(), cluster.up());
     if has_another {
         writer.report("old", 1, <_>::default()).await;

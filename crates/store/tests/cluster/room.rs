@@ -12,7 +12,7 @@ use crate::writer::spans;
 
 #[tokio::test]
 async fn nodes_that_restart_full_with_packs_that_only_one_has_still_expire_them() {
-    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(600))).await;
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(600).into())).await;
     let (mut writer, dir) = (cluster.writer(), cluster.dir.path().to_owned());
     let old = |node: usize| dir.join(format!("old-{node}"));
     for node in 0..3 {
@@ -72,7 +72,7 @@ async fn refusals_wait_for_room_and_are_counted_meanwhile() {
 #[tokio::test]
 async fn a_follower_on_a_narrow_link_does_not_keep_the_leader_from_deleting() {
     const PACKS: u64 = 60;
-    let mut cluster = Cluster::plan(3, |config| config.retention = Some(Duration::from_secs(48)));
+    let mut cluster = Cluster::plan(3, |config| config.retention = Some(Duration::from_secs(48).into()));
     cluster.found(1).await;
     let mut writer = cluster.writer();
     let follower = (cluster.leader().await + 1) % 3;

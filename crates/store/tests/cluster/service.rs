@@ -231,7 +231,7 @@ async fn a_status_asks_a_leader_whose_poll_is_late() {
 
 #[tokio::test]
 async fn retention_frees_the_disk_and_a_rebuilt_replica_starts_after_what_expired() {
-    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(80))).await;
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(80).into())).await;
     let mut writer = cluster.writer();
     let seal = Seal { spans: spans("old", 1 << 20), ..writer.seal() };
     assert_eq!(writer.commit(seal.clone()).await, SealResult::Committed);
@@ -249,7 +249,7 @@ async fn retention_frees_the_disk_and_a_rebuilt_replica_starts_after_what_expire
     }
     for node in 0..3 {
         cluster.stop(node).await;
-        cluster.stores[node].config.retention = Some(Duration::from_secs(3600));
+        cluster.stores[node].config.retention = Some(Duration::from_secs(3600).into());
     }
     std::fs::remove_dir_all(cluster.data(0)).unwrap();
     (0..3).for_each(|node| cluster.run(node));

@@ -222,7 +222,7 @@ async fn packs_that_avoid_a_slow_node_are_found_and_read_after_restarts_and_a_lo
 
 #[tokio::test]
 async fn packs_that_were_placed_apart_expire_and_free_their_disk() {
-    let mut cluster = Cluster::plan(4, |config| config.retention = Some(Duration::from_secs(80)));
+    let mut cluster = Cluster::plan(4, |config| config.retention = Some(Duration::from_secs(80).into()));
     cluster.found(4).await;
     let mut writer = cluster.writer();
     store_apart(&cluster, &mut writer).await;

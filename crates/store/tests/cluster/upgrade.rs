@@ -55,7 +55,7 @@ async fn check_answer(cluster: &Cluster, node: usize, path: &str, old: &Value) {
 }
 
 fn keep_for_ever(config: &mut Config) {
-    config.retention = Some(Duration::from_secs(100 * 365 * 86_400));
+    config.retention = Some(Duration::from_secs(100 * 365 * 86_400).into());
 }
 
 /// Gives the planned nodes that version's folders. Returns its answers, each with its path.

@@ -77,6 +77,10 @@ impl<'a> Handover<'a> {
                 winner.call(Inner::Trigger { trace, sequence, related }, None).await
             }
             Note::Keep(keep) => winner.call(Inner::Keep(keep), None).await,
+            Note::Mark((traces, mark)) if mark != backtrail_archive::Mark::Erased => {
+                let marking = winner.call::<Result<(), String>>(Inner::Mark((winner.group, traces, mark)), None);
+                marking.await?.map_err(unavailable)
+            }
             Note::Sync(sync) => self.check_roster(&sync).await,
             Note::Lost => {
                 self.lost_entries += 1;

@@ -124,7 +124,13 @@ impl Context {
             let first = replica.horizon().position + 1;
             Handover::new(winner, GivenUp::Forked(replica), ended_unix_us).run(first).await
         };
+        let has_moved = replicas.iter().any(|replica| replica.last_move().is_some());
         match try_join_all(replicas.into_iter().map(hand_over)).await.map(|left| left.iter().sum()) {
+            Ok(0) if has_moved => {
+                ". The cluster has taken the traces that this node stored alone, but none that it had \
+                                   moved to the bucket: a trial restore of that folder reads those"
+                    .into()
+            }
             Ok(0_usize) => ". The cluster has taken every trace that this node stored alone".into(),
             Ok(left) => format!(". Only that folder has what is left of its revisions of about {left} traces"),
             Err(error) => {

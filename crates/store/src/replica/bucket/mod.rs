@@ -4,7 +4,12 @@
 //! [`Moved::through`] or before, exactly as if it had expired, and the manifest's parts stand for those traces.
 //! So a write never asks the bucket, and a later seal of a moved trace begins a sequel.
 
+mod erasure;
+mod marks;
 mod mover;
+mod pace;
+mod publish;
+mod quiet;
 mod release;
 
 use std::collections::BTreeMap;
@@ -14,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use backtrail_api::{Absence, Docket, Entered, Revision, Unavailable, Whole};
-use backtrail_archive::{Card, Error, Folder, Name, Shelf};
+use backtrail_archive::{Card, Error, Folder, Marks, Name, Shelf};
 use backtrail_model::TraceId;
 use backtrail_node::throttled;
 use backtrail_pack::Extent;
@@ -24,6 +29,7 @@ use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Replica;
 use super::lookup::Lookup;
@@ -44,7 +50,8 @@ pub struct Moved {
     pub through: u64,
     /// No later position up to `through` holds a body for another shard.
     pub last_body: u64,
-    /// The position and date of each [refounding](Replica::refoundings) up to `through`, for as long as it casts doubt.
+    /// The position and date of each [refounding](Replica::refoundings) and each lost seal that a move has passed, for as long as
+    /// it casts doubt.
     pub refoundings: BTreeMap<u64, u64>,
 }
 
@@ -80,6 +87,13 @@ pub struct Shelving {
     shelf: watch::Sender<Arc<Shelf>>,
     /// The replica has taken a horizon from its leader's status, which a move up to this position may explain.
     followed: AtomicU64,
+    /// Of the packs since the replica opened.
+    pub(super) applied_bytes: AtomicU64,
+    pub(super) service: quiet::Service,
+    /// Held while a move is under way.
+    moving: tokio::sync::Mutex<()>,
+    /// Held while a mark commits, and from the last look at the marks until an expiry commits.
+    pub(super) marking: tokio::sync::Mutex<()>,
 }
 
 impl Shelving {
@@ -89,7 +103,7 @@ impl Shelving {
 }
 
 impl Replica {
-    fn last_move(&self) -> Option<(u64, Arc<Moved>)> {
+    pub fn last_move(&self) -> Option<(u64, Arc<Moved>)> {
         self.index.as_ref()?.moves.read().last()
     }
 
@@ -99,6 +113,28 @@ impl Replica {
             let base = self.log.base_last().index().unwrap_or(0);
             index.moves.write().insert(position, moved, base);
         }
+    }
+
+    /// What a base that ends at this position holds after its horizon. Without a bucket that is nothing.
+    pub(super) fn for_base(&self, position: u64) -> Vec<u8> {
+        let (moved, marks) = (self.index.as_ref().and_then(|index| index.moves.read().as_of(position)), self.marks());
+        if moved.is_none() && marks.is_empty() { Vec::new() } else { crate::encode(&(moved, marks)) }
+    }
+
+    /// Takes what [`Self::for_base`] gave. The base is not `current` if a saved index is ahead of it, and that has the later marks.
+    pub(super) fn restore_from_base(&self, state: &[u8], is_current: bool) -> io::Result<()> {
+        let (moved, marks): (Option<(u64, Moved)>, Marks) =
+            if state.is_empty() { <_>::default() } else { postcard::from_bytes(state).map_err(io::Error::other)? };
+        moved.into_iter().for_each(|(position, moved)| self.apply_move(position, moved));
+        if let Some(index) = self.index.as_ref().filter(|_| is_current) {
+            *index.marks.write() = marks.into();
+        }
+        Ok(())
+    }
+
+    /// It may be behind the last move.
+    pub(super) fn last_shelf(&self) -> Arc<Shelf> {
+        self.shelving.shelf.borrow().clone()
     }
 
     pub(super) fn moved_refoundings(&self) -> BTreeMap<u64, u64> {
@@ -114,7 +150,7 @@ impl Replica {
     /// Keeps the shelf current for as long as the replica is open, also while it has no quorum.
     pub(super) async fn keep_shelf<Never>(&self) -> Never {
         // A move that the saved index has is not applied again.
-        self.context.has_moved.fetch_or(self.last_move().is_some(), Relaxed);
+        self.context.has_moved.fetch_or(self.last_move().is_some() || !self.marks().is_empty(), Relaxed);
         let Some(folder) = self.folder() else { return std::future::pending().await };
         let mut applied = self.applied.subscribe();
         loop {
@@ -127,13 +163,26 @@ impl Replica {
         }
     }
 
-    /// Moves traces whenever this replica leads.
-    pub(super) async fn keep_moving<Never>(self: &Arc<Self>) -> Never {
-        let Some(folder) = self.folder() else { return std::future::pending().await };
-        let (mut pause, mut swept) = (BEAT, None);
+    /// Does a leader's work in the bucket whenever this replica leads.
+    pub(super) async fn tend_bucket<Never>(self: &Arc<Self>) -> Never {
+        if let Some(settings) = &self.context.bucket {
+            let replica = self.clone();
+            let work = async move {
+                let this = &replica;
+                tokio::join!(this.keep_moving(), this.keep_erasing(), this.keep_publishing());
+            };
+            backtrail_node::joined(AbortOnDropHandle::new(settings.threads.spawn(work)).await).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn keep_moving(self: &Arc<Self>) {
+        let Some(folder) = self.folder() else { return };
+        let (mut pause, mut swept, mut pace) = (BEAT, None, pace::Pace::default());
         loop {
             beat::next(pause).await;
-            let moved = if self.leadership().is_ok() { Box::pin(self.move_oldest(&folder)).await } else { Ok(()) };
+            let may_move = self.leadership().is_ok() && !self.gives_way(&mut pace).await;
+            let moved = if may_move { Box::pin(self.move_oldest(&folder)).await } else { Ok(()) };
             self.sweep(&folder, &mut swept).await.unwrap_or_else(
                 |error| throttled!(warn, shard = self.group, %error, "expired objects stay in the bucket for now"),
             );
@@ -197,13 +246,13 @@ impl Replica {
                 break (shelf, known, histories);
             }
         };
-        let cards = cards(&shelf, traces.clone(), false).await;
+        let cards = cards(&shelf, &self.marks(), traces.clone(), false).await;
         if cards.iter().all(|cards| cards.as_ref().is_ok_and(Vec::is_empty)) {
             return Ok(vec![Ok(Vec::new()); traces.len()]);
         }
         self.look_up(move |lookup| {
             let whole = |((trace, cards), history)| match cards {
-                Ok(cards) => join(&lookup, (trace, cards, history), known).map(Ok),
+                Ok(cards) => join(&lookup, &shelf, (trace, cards, history), known).map(Ok),
                 Err(error) => Ok(Err(Unavailable::from(error))),
             };
             traces.into_iter().zip(cards).zip(histories).map(whole).collect()
@@ -222,12 +271,12 @@ impl Replica {
         }
         let shelf = self.shelf(0).await?;
         // The log calls a moved trace expired. The asker would have found it, had it been given the bucket.
-        for cards in cards(&shelf, traces.into(), false).await {
+        for cards in cards(&shelf, &self.marks(), traces.into(), false).await {
             cards?.is_empty().then_some(()).ok_or_else(|| self.problem("has moved the trace to its bucket"))?;
         }
         let is_open = |absence: &Absence| matches!(absence, Absence::Unknown | Absence::MaybeLost);
         let open = traces.iter().zip(&*absences).filter(|(_, absence)| is_open(absence)).map(|(&trace, _)| trace);
-        let cards = cards(&shelf, open.collect(), true).await;
+        let cards = cards(&shelf, &self.marks(), open.collect(), true).await;
         for (absence, cards) in absences.iter_mut().filter(|absence| is_open(absence)).zip(cards) {
             if let Some(refusal) = cards?.pop().and_then(|(_, card)| card.refusal) {
                 *absence = Absence::Refused(refusal);
@@ -237,10 +286,18 @@ impl Replica {
     }
 }
 
-async fn cards(shelf: &Shelf, traces: Vec<TraceId>, refusals: bool) -> Vec<Result<Vec<(u32, Card)>, Error>> {
+async fn cards(
+    shelf: &Shelf,
+    marks: &Marks,
+    traces: Vec<TraceId>,
+    refusals: bool,
+) -> Vec<Result<Vec<(u32, Card)>, Error>> {
     let until = Instant::now() + CARDS_PATIENCE;
     // A trace that is in no part needs no request, and is answered even after the time is up.
     let read = |trace| async move {
+        if marks.is_deleted(trace) {
+            return Ok(Vec::new());
+        }
         let cards = tokio::task::unconstrained(shelf.cards(trace, refusals));
         timeout_at(until, cards).await.unwrap_or(Err(Error::Silent))
     };
@@ -250,10 +307,12 @@ async fn cards(shelf: &Shelf, traces: Vec<TraceId>, refusals: bool) -> Vec<Resul
 /// All of a trace's stays with their rulings, or nothing if none has moved. `known` is as for [`Docket::rule`].
 fn join(
     lookup: &Lookup,
+    shelf: &Shelf,
     (trace, cards, in_log): (TraceId, Vec<(u32, Card)>, History),
     known: u64,
 ) -> io::Result<Vec<Revision>> {
-    let mut stays = Vec::from_iter(cards.into_iter().map(|(part, card)| Revision::of_card(part, card)));
+    let stay = |(part, card)| Some(Revision::of_card(&shelf.part(part)?.listing, card));
+    let mut stays = Vec::from_iter(cards.into_iter().filter_map(stay));
     let Some(last_moved) = stays.last_mut().and_then(|stay| stay.last_mut()) else { return Ok(Vec::new()) };
     let (index, is_maybe_lost) = (lookup.index, in_log == History::MaybeLost);
     let in_log = in_log.revisions();
@@ -264,6 +323,7 @@ fn join(
     stays.push(in_log.into_iter().map(|revision| Revision { rulings: Vec::new(), ..revision }).collect());
     stays.iter_mut().skip(1).filter_map(|stay| stay.first_mut()).for_each(|first| first.begins_sequel = true);
     let mut all = stays.concat();
+    all[0].lifetime.is_kept = lookup.marks.is_kept(trace);
     index.docket.rule(trace, &mut all, known)?;
     let first_void = all.last().and_then(|last| index.void_after(last.seal.position).first().copied());
     let rulings = all.last_mut().into_iter().flat_map(|last| &mut last.rulings);

@@ -1,6 +1,7 @@
 //! How a shard's leader moves its oldest traces to the bucket. `crates/archive/tests/model.rs` checks these steps.
 //!
 //! 1. It reads the traces that have an entry in a range of the log, uploads them as parts with a manifest, and reads all that back.
+//!    A majority of the shard's voters must find that manifest in their own buckets.
 //! 2. It claims those traces, as a pack does, and looks for seals that came meanwhile. It uploads any such trace again.
 //! 3. It commits [`Moved`] in the term in which it began, and ends the claim.
 //!
@@ -11,25 +12,25 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backtrail_api::{Entered, Revision, Unavailable};
-use backtrail_archive::{Built, Card, Decrees, FIRST_VERSION, Folder, Manifest, Name, PartWriter, Prefix};
+use backtrail_api::{Api, Entered, Repacked, Revision, Unavailable};
+use backtrail_archive::{Built, Card, Decrees, FIRST_VERSION, Folder, Manifest, Mark, Name, PartWriter, Prefix, Shelf};
 use backtrail_model::TraceId;
 use backtrail_model::version::Version;
+use backtrail_node::throttled;
 use backtrail_pack::{Directory, Part};
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
 use tokio::time::timeout;
 
 use super::Moved;
 use crate::agreement::micros;
 use crate::blocking;
-use crate::raft::{Command, Note};
+use crate::raft::{Command, Note, node_id};
 use crate::replica::Replica;
 use crate::shard;
 
-/// A move waits until the oldest entry is overdue by this share of its time in the log, or by `LONGEST_PERIOD`.
-const PERIODS: u32 = 6;
-const LONGEST_PERIOD: Duration = Duration::from_secs(600);
 /// A move's parts are built in memory, so its range ends at about this many bytes of packs, or traces.
 const MOST_BYTES: usize = 128 << 20;
 const MOST_TRACES: usize = 65_536;
@@ -94,47 +95,64 @@ struct Move<'a> {
     unseen: u64,
     /// Those whose last seals the parts lack.
     outdated: BTreeSet<TraceId>,
+    /// Those that have had a seal since the move began.
+    revised: BTreeSet<TraceId>,
     /// The lowest position of any entry that has been uploaded.
     oldest: u64,
+    /// The positions of the seals that no replica can read.
+    lost: BTreeSet<u64>,
 }
 
 impl Replica {
     /// Moves the oldest traces if they are due, and drops the parts that have expired.
     pub(super) async fn move_oldest(self: &Arc<Self>, folder: &Folder) -> Result<(), Unavailable> {
+        let _moving = self.shelving.moving.lock().await;
         let (leader, version) = (self.leadership()?, self.context.view.cluster_version());
         let Some(settings) = self.context.bucket.as_ref().filter(|_| version >= FIRST_VERSION) else { return Ok(()) };
         let (shelf, agreement, before) = (self.shelf(0).await?, self.agreement()?, self.last_move());
         self.release_moved(agreement).await.ok();
 
-        let mut manifest = shelf.manifest.clone();
-        manifest.expire(self.context.expiry(agreement));
+        let (mut manifest, expiry) = (shelf.manifest.clone(), self.context.expiry(agreement));
+        let is_expired = |part: &&backtrail_archive::Part| part.listing.has_expired(&expiry);
+        let expired = Vec::from_iter(shelf.parts.iter().filter(is_expired).cloned());
+        let kept = self.kept_in(&expired);
+        manifest.expire(&expiry, |number| kept.contains_key(&number));
+        let prefix = Prefix::at(self.owner()?, agreement.unix_us);
+        self.trim_to_kept(folder, (&shelf, &mut manifest), &kept, prefix).await;
         let mut refoundings = self.moved_refoundings();
         refoundings.retain(|_, unix_us| *unix_us >= agreement.expired_before_us);
         let after = manifest.through.max(self.horizon().position);
         let (replica, now_us) = (self.clone(), agreement.unix_us);
         let due_us = now_us.saturating_sub(micros(settings.move_after));
-        let overdue_us = due_us.saturating_sub(micros((settings.move_after / PERIODS).min(LONGEST_PERIOD)));
+        let overdue_us = due_us.saturating_sub(micros(settings.period()));
         let find_due = move || {
             let last_older = |before_us| replica.log.last_older(after, before_us, now_us);
             // An entry with no date passes for as old as its segment, and the last move's own must not call for another.
             replica.log.first_date(after + 1..last_older(overdue_us)? + 1).and_then(|_| last_older(due_us))
         };
-        let due = blocking(find_due).await;
-        // Only the log says which traces a void entry casts doubt on.
-        let due = due.filter(|_| self.losses().void.is_empty());
+        let mut due = blocking(find_due).await.filter(|_| self.has_served_for(settings.quiet) || !self.can_wait());
+        let unseen = self.applied().next_index();
+        let mut survey = self.survey(after + 1..due.unwrap_or(after) + 1, Survey::is_full).await?;
+        let restless = self.first_restless(survey.written.clone(), settings.quiet).await?;
+        if let Some((position, _)) = restless {
+            let replica = self.clone();
+            due = blocking(move || replica.log.first_date(after + 1..position)).await.map(|_| position - 1);
+            survey = self.survey(after + 1..due.unwrap_or(after) + 1, Survey::is_full).await?;
+        }
+        let waiting = |trace| self.problem(format!("waits for trace {trace}, which is still being revised"));
         if due.is_none() && manifest == shelf.manifest && refoundings == self.moved_refoundings() {
-            return Ok(());
+            return restless.map_or(Ok(()), |(_, trace)| Err(waiting(trace)));
         }
 
-        let unseen = self.applied().next_index();
-        let survey = self.survey(after + 1..due.unwrap_or(after) + 1, Survey::is_full).await?;
         manifest.through = if due.is_some() { survey.through } else { manifest.through };
-        for position in self.refoundings().into_iter().filter(|it| (after..=manifest.through).contains(it)) {
-            let replica = self.clone();
-            let date = blocking(move || replica.log.first_date(position + 1..unseen)).await;
-            refoundings.entry(position).or_insert(date.unwrap_or(now_us));
+        if !manifest.owners.contains(&prefix.owner) {
+            manifest.owners.push(prefix.owner);
         }
-        let prefix = Prefix::at(self.owner()?, now_us);
+        // The log can say which traces a void entry casts doubt on. Once it has moved, it is any that the shard lacks.
+        let (void, passed) = (self.losses().void, after..=manifest.through);
+        for position in self.refoundings().into_iter().chain(void.clone()).filter(|it| passed.contains(it)) {
+            refoundings.entry(position).or_insert(self.date_after(position).await.unwrap_or(now_us));
+        }
         let (traces, outdated, parts) = (survey.written.clone(), survey.written, BTreeMap::new());
         let mut it = Move {
             replica: self,
@@ -146,7 +164,9 @@ impl Replica {
             parts,
             unseen,
             outdated,
+            revised: BTreeSet::new(),
             oldest: u64::MAX,
+            lost: BTreeSet::new(),
         };
         it.upload_decrees(survey.decrees).await?;
         it.upload_refusals(survey.refused).await?;
@@ -155,6 +175,7 @@ impl Replica {
         for _ in 0..CLAIMS_A_MOVE {
             it.look_again().await?;
             let mut manifest = it.upload_with_manifest().await?;
+            self.check_shared(manifest).await?;
             let _claim = self.claim(it.traces.iter().copied().collect()).await?;
             let catch_up = async {
                 it.look_again().await?;
@@ -165,7 +186,17 @@ impl Replica {
             };
             let Ok(caught_up) = timeout(CLAIMED_PATIENCE, catch_up).await else { continue };
             caught_up?;
-            if it.oldest <= self.horizon().position || due.is_some() && !self.losses().void.is_empty() {
+            if let Some((_, trace)) = self.first_restless(it.revised.clone(), settings.quiet).await? {
+                return Err(waiting(trace));
+            }
+            for &position in &it.lost {
+                refoundings.insert(position, self.date_after(position).await.unwrap_or(now_us));
+            }
+            let _marking = self.shelving.marking.lock().await;
+            if self.kept_in(&expired) != kept {
+                return Ok(());
+            }
+            if it.oldest <= self.horizon().position || !self.losses().void.is_subset(&void) {
                 return Err(self.problem("has lost some of the traces that it was moving, or they have expired"));
             }
             let last_body = before.map_or(0, |(_, moved)| moved.last_body).max(survey.last_body);
@@ -175,6 +206,66 @@ impl Replica {
             return Ok(());
         }
         Err(self.problem("has old traces that are revised faster than the bucket takes them"))
+    }
+
+    async fn date_after(self: &Arc<Self>, position: u64) -> Option<u64> {
+        let (replica, end) = (self.clone(), self.applied().next_index());
+        blocking(move || replica.log.first_date(position + 1..end)).await
+    }
+
+    /// By their numbers, those of the parts that have kept traces, with the traces.
+    fn kept_in(&self, parts: &[backtrail_archive::Part]) -> BTreeMap<u32, Vec<TraceId>> {
+        let wanted = self.marks().with(Mark::Kept).take_while(|_| !parts.is_empty()).map(|(trace, _)| trace).collect();
+        let of_traces = parts.iter().filter(|part| part.listing.class.is_some());
+        of_traces.map(|part| (part.listing.number, part.among(&wanted))).filter(|(_, kept)| !kept.is_empty()).collect()
+    }
+
+    /// Replaces each of these expired parts with one that has only its kept traces. One that cannot be read stays whole.
+    async fn trim_to_kept(
+        &self,
+        folder: &Folder,
+        (shelf, manifest): (&Shelf, &mut Manifest),
+        kept: &BTreeMap<u32, Vec<TraceId>>,
+        prefix: Prefix,
+    ) {
+        let parts = kept.iter().filter_map(|(&number, traces)| Some((shelf.part(number)?, traces)));
+        for (part, traces) in Vec::from_iter(parts.filter(|(part, traces)| part.traces() > traces.len())) {
+            let trim = async {
+                let built =
+                    self.api()?.extract(self.context.view.cluster_version(), part.clone(), traces.clone()).await?;
+                Ok::<_, Unavailable>(built.upload(folder, prefix, manifest.parts_made + 1).await?)
+            };
+            match trim.await {
+                Ok(listing) => {
+                    manifest.parts.retain(|it| it.number != part.listing.number);
+                    manifest.parts_made = listing.number;
+                    manifest.parts.push(listing);
+                }
+                Err(error) => {
+                    throttled!(warn, shard = self.group, %error, "a part with a kept trace stays whole for now")
+                }
+            }
+        }
+    }
+
+    fn api(&self) -> Result<Api, Unavailable> {
+        self.context.api.lock().clone().ok_or_else(|| self.problem("is starting"))
+    }
+
+    /// Fails unless a majority of the voters find the object. A leader's bucket may be a folder that is lost with its disk.
+    async fn check_shared(&self, object: Name) -> Result<(), Unavailable> {
+        let (context, membership, path) = (&self.context, self.log.membership_at(u64::MAX), object.to_string());
+        let others = membership.nodes().filter(|(id, _)| **id != context.id).map(|(_, node)| node.addr.clone());
+        let path = &path;
+        let ask = |node: String| async move {
+            (context.finds_object(&context.view.peer(&node), path).await == Some(true)).then(|| node_id(&node))
+        };
+        let (mut answers, mut finders) = (FuturesUnordered::from_iter(others.map(ask)), BTreeSet::from([context.id]));
+        while !membership.get_joint_config().iter().all(|it| 2 * it.intersection(&finders).count() > it.len()) {
+            let problem = || self.problem("has a bucket that most of the shard's nodes lack or do not reach");
+            finders.extend(answers.next().await.ok_or_else(problem)?);
+        }
+        Ok(())
     }
 
     async fn survey(
@@ -245,8 +336,10 @@ impl Move<'_> {
         let (traces, through) = (self.outdated.clone(), self.manifest.through);
         let oldest = |seals: &[Revision]| seals.iter().flat_map(Revision::entries).map(|entry| entry.position).min();
         let looking = self.replica.with_index(move |index, horizon| {
-            let seals = |trace| Ok((trace, shard::history(index, trace, horizon)?.revisions()));
-            let mut all: Vec<_> = traces.into_iter().map(seals).collect::<std::io::Result<_>>()?;
+            let seals = |trace| Ok((trace, shard::ruled_history(index, &index.docket, trace, horizon)??.revisions()));
+            let marks = index.marks.read().clone();
+            let traces = traces.into_iter().filter(|&trace| !marks.is_deleted(trace));
+            let mut all: Vec<_> = traces.map(seals).collect::<std::io::Result<_>>()?;
             // The others have only a chunk in the range that no seal names, or have moved already.
             all.retain(|(_, seals)| oldest(seals).is_some_and(|position| position <= through));
             all.sort_by_key(|(_, seals)| (seals[0].seal.position, seals[0].seal.location.note.offset));
@@ -254,8 +347,9 @@ impl Move<'_> {
         });
         let all = looking.await?;
         self.oldest = all.iter().filter_map(|(_, seals)| oldest(seals)).fold(self.oldest, u64::min);
-        let api = self.replica.context.api.lock().clone().ok_or_else(|| self.replica.problem("is starting"))?;
-        self.upload(api.repack(self.version, all).await?).await?;
+        let Repacked { parts, lost } = self.replica.api()?.repack(self.version, all).await?;
+        self.upload(parts).await?;
+        self.lost.extend(lost);
         self.outdated.clear();
         Ok(())
     }
@@ -274,6 +368,7 @@ impl Move<'_> {
             let part = self.manifest.parts.iter_mut().rfind(|part| Some(part.number) == number);
             part.into_iter().for_each(|part| part.omitted.push(trace));
             self.outdated.insert(trace);
+            self.revised.insert(trace);
         }
         self.unseen = end;
         Ok(())

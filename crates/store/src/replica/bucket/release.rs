@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use backtrail_api::Unavailable;
-use backtrail_archive::{Folder, Prefix};
+use backtrail_archive::{Folder, Prefix, Shelf};
 use futures::future::try_join_all;
 use openraft::LogIdOptionExt;
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,6 +24,12 @@ impl Replica {
         Ok(xxh3_64(format!("{cluster}/{}", self.group).as_bytes()))
     }
 
+    /// Those whose objects this shard may delete and change: its own, and unless it is a trial those that it has inherited.
+    pub(super) fn owners(&self, shelf: &Shelf) -> Result<Vec<u64>, Unavailable> {
+        let (own, is_trial) = (self.owner()?, self.context.layout()?.cluster.is_trial());
+        Ok(shelf.manifest.owners.iter().copied().filter(|&owner| owner != own && !is_trial).chain([own]).collect())
+    }
+
     /// As the leader, deletes expired objects, unless it has `swept` in this hour.
     pub(super) async fn sweep(&self, folder: &Folder, swept: &mut Option<Prefix>) -> Result<(), Unavailable> {
         let (Ok(_), Ok(agreement), Ok(owner)) = (self.leadership(), self.agreement(), self.owner()) else {
@@ -31,17 +37,28 @@ impl Replica {
         };
         let hour = Some(Prefix::at(owner, agreement.unix_us));
         if *swept != hour && self.last_move().is_some() {
-            folder.bucket.sweep(owner, &*self.shelf(0).await?, self.context.expiry(agreement)).await?;
+            // A deposed leader's shelf may lack a part that is kept.
+            let shelf = self.shelf(self.barrier().await?.index).await?;
+            for owner in self.owners(&shelf)? {
+                folder.bucket.sweep(owner, &shelf, self.context.expiry(agreement)).await?;
+            }
             *swept = hour;
         }
         Ok(())
     }
 
-    /// A body stays until every shard has moved the heads that can name it.
+    /// A body stays until every shard has moved the heads that can name it. The log is the forwarder's queue, so it also stays
+    /// until that has passed it, for as long as the disks have room.
     pub(super) async fn release_moved(self: &Arc<Self>, agreement: Agreement) -> Result<(), Unavailable> {
         let after = self.horizon().position;
         let Some((_, moved)) = self.last_move().filter(|(_, moved)| moved.through > after) else { return Ok(()) };
         let mut position = moved.through;
+        if self.has_room_for(|disk| disk.is_roomy()) {
+            position = position.min(self.passed_by_forwarding(position).await);
+        }
+        if position <= after {
+            return Ok(());
+        }
         if moved.last_body > after {
             let ask = |shard| self.context.at_leader::<u64>(shard, Inner::UnmovedSince(shard));
             let since_us = try_join_all((0..self.context.layout()?.shards()).map(ask)).await?.into_iter().min();

@@ -1,5 +1,7 @@
 //! What a move must not change.
 
+use std::time::{Duration, Instant};
+
 use backtrail_model::{Chunk, Class, Doubt, Gap, GapReason, Seal, TraceId};
 use backtrail_wire::store::{SealResult, StoreRequest};
 use serde_json::Value;
@@ -163,4 +165,31 @@ async fn a_restored_store_has_its_moved_traces_and_goes_on_moving() {
     assert_eq!(rig.cluster.answer(0, "/api/v1/traces?start=1h").await.1["maybe_lost_shards"], serde_json::json!([]));
     rig.skip(31 * DAY_S);
     until("the doubt ends", async || rig.revision(1.into(), "1").await["state"] == "unknown").await;
+}
+
+#[tokio::test]
+async fn a_trace_moves_only_once_it_has_been_quiet_while_its_shard_could_take_a_seal() {
+    const QUIET: Duration = Duration::from_secs(6);
+    let mut rig = Rig::start(1, 1).await;
+    rig.cluster.stores[0].config.move_once_quiet_for = QUIET;
+    let traces = rig.store(3).await;
+    // All are due as the store comes back, and late work has been waiting for it.
+    rig.cluster.crash(0).await;
+    rig.skip(2 * HOUR_S);
+    let restarted = Instant::now();
+    rig.cluster.run(0);
+    let mut base = 0;
+    let mut revise = async |rig: &mut Rig| {
+        base += 1;
+        let late = Seal { trace: traces[1], base, ..rig.seal(Class::Error) };
+        rig.commit(late).await;
+    };
+    while rig.cluster.get(0, "/ready").await.0 != 200 || rig.moved().await == 0 {
+        revise(&mut rig).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    assert!(restarted.elapsed() >= QUIET);
+    revise(&mut rig).await;
+    assert_eq!((rig.moved().await, rig.has_prior(traces[0]).await), (1, false));
+    until("the others move too", async || rig.moved().await == 3).await;
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use backtrail_model::{Category, Class, RefusalReason, TraceId};
+use backtrail_model::{Class, RefusalReason, TraceId};
 use backtrail_store::admin::{Action, Purpose};
 use backtrail_wire::store::{ManualOutcome, StoreReply, StoreRequest, Sync};
 
@@ -10,11 +10,11 @@ use super::{DAY_S, HOUR_S, Rig};
 use crate::harness::{files, until};
 
 impl Rig {
-    async fn count_objects(&self, class: &str) -> usize {
+    pub(super) async fn count_objects(&self, class: &str) -> usize {
         self.objects.all().await.iter().filter(|(path, _)| path.parts().nth(1).unwrap().as_ref() == class).count()
     }
 
-    async fn until_expired(&self, trace: TraceId) {
+    pub(super) async fn until_expired(&self, trace: TraceId) {
         until("it expires", async || self.cluster.read(0, trace, "1").await == Err((404, "expired".into()))).await;
     }
 }
@@ -59,8 +59,7 @@ async fn a_majority_shortens_one_class_and_its_objects_are_then_deleted() {
     let shorten = async |rig: &mut Rig, node: usize, days: i64| {
         rig.cluster.crash_together(&[0, 1, 2]).await;
         rig.skip(days * DAY_S);
-        let bucket = rig.cluster.stores[node].config.bucket.as_mut().unwrap();
-        bucket.class_retention = vec![(Category::Slow, Duration::from_hours(7 * 24))];
+        rig.cluster.stores[node].config.retention = Some("error=30d,slow=7d".parse().unwrap());
         (0..3).for_each(|node| rig.cluster.run(node));
         rig.cluster.settle().await;
     };
@@ -109,7 +108,7 @@ async fn a_trial_restore_deletes_none_of_the_live_clusters_objects() {
     live.until_off_the_disks().await;
     let (folders, objects) = (vec![live.cluster.back_up().await], live.objects.all().await);
 
-    let mut trial = crate::harness::Cluster::plan(1, |config| config.retention = Some(Duration::from_hours(4)));
+    let mut trial = crate::harness::Cluster::plan(1, |config| config.retention = Some(Duration::from_hours(4).into()));
     trial.stores[0].config.bucket = live.cluster.stores[0].config.bucket.clone();
     trial.set_clocks(live.skipped_s);
     trial.run(0);

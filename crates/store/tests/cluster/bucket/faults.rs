@@ -1,12 +1,16 @@
 //! A fault of the bucket or of a leader costs time, and never a right answer.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use backtrail_archive::Location;
 use backtrail_model::{Class, Seal, TraceId};
 
 use super::objects::Fault;
 use super::{HOUR_S, Rig};
-use crate::harness::{CANNOT_KNOW, until};
+use crate::damage::{record_with, zero};
+use crate::harness::{CANNOT_KNOW, Cluster, until};
 use crate::slow::store_apart;
 
 /// A move of one part: its two objects and the manifest are each uploaded and read back.
@@ -14,7 +18,7 @@ const REQUESTS_A_MOVE: usize = 6;
 
 impl Rig {
     /// Each stored trace has one revision, and is listed and counted once.
-    async fn check_stored(&self) {
+    pub(super) async fn check_stored(&self) {
         let (stored, node) = (Vec::from_iter(self.writer.stored.keys().copied()), self.cluster.up()[0]);
         self.cluster.check(&self.cluster.up(), &self.writer.stored).await;
         assert_eq!(self.status(node, &stored).await, [1, 1].repeat(stored.len()));
@@ -212,15 +216,11 @@ async fn a_body_stays_until_its_heads_shard_has_moved() {
     let mut rig = Rig::start(4, 4).await;
     store_apart(&rig.cluster, &mut rig.writer).await;
     rig.cluster.settle().await;
-    // Only the shard that node 0 is not in holds bodies, and only its leader reaches the bucket.
+    // Only the shard that node 0 is not in holds bodies, and the bucket takes only its objects.
     let shard = rig.cluster.places().await.iter().position(|nodes| !nodes.contains(&rig.cluster.address(0).into()));
     let shard = shard.unwrap() as u32;
-    let leader = rig.cluster.get(0, "/api/v1/cluster").await.1["groups"][shard as usize]["leader"].take();
-    let (buckets, absent) = (rig.cluster.stores[0].config.bucket.clone(), std::sync::Arc::<super::Objects>::default());
-    absent.set(Fault::Absent);
-    for node in (0..4).filter(|&node| leader != rig.cluster.address(node)).collect::<Vec<_>>() {
-        rig.cluster.stores[node].config.bucket.as_mut().unwrap().objects = absent.shared();
-    }
+    let cluster = rig.cluster.id().await.replace('"', "");
+    rig.objects.set(Fault::OnlyFor(xxhash_rust::xxh3::xxh3_64(format!("{cluster}/{shard}").as_bytes())));
     rig.restart_all().await;
     rig.skip(2 * HOUR_S);
     let own = *rig.writer.stored.keys().find(|trace| trace.shard(4) == shard).unwrap();
@@ -231,7 +231,123 @@ async fn a_body_stays_until_its_heads_shard_has_moved() {
     unmoved.retain(|trace, _| trace.shard(4) != shard);
     rig.cluster.check(&[0], &unmoved).await;
 
-    rig.cluster.stores.iter_mut().for_each(|store| store.config.bucket = buckets.clone());
+    rig.objects.set(Fault::None);
     rig.until_off_the_disks().await;
     rig.cluster.check(&[0], &rig.writer.stored).await;
+}
+
+#[tokio::test]
+async fn nothing_moves_to_a_bucket_that_only_the_leader_has() {
+    let mut rig = Rig::start(3, 1).await;
+    let (traces, leader) = (rig.store(2).await, rig.cluster.leader().await);
+    let give_followers = async |rig: &mut Rig, bucket: Option<Location>| {
+        for node in (0..3).filter(|&node| node != leader) {
+            rig.cluster.stop(node).await;
+            rig.cluster.stores[node].config.bucket = bucket.clone();
+            rig.cluster.run(node);
+            rig.cluster.settle().await;
+        }
+    };
+    give_followers(&mut rig, None).await;
+    rig.skip(2 * HOUR_S);
+    rig.objects.until_asked(2 * REQUESTS_A_MOVE + 1).await;
+    assert!(rig.moved().await == 0 && rig.has_prior(traces[0]).await);
+    let shared = rig.objects.shared();
+    give_followers(&mut rig, Some(shared)).await;
+    until("they have moved", async || !rig.has_prior(traces[0]).await).await;
+    rig.check_stored().await;
+}
+
+#[tokio::test]
+async fn a_node_refuses_a_folder_that_the_running_nodes_do_not_share() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut rig = Rig::start_with(3, 1, Some(Location::Folder(dir.path().join("shared")))).await;
+    rig.store(2).await;
+    rig.move_all(2).await;
+    rig.cluster.stop(2).await;
+    rig.cluster.stores[2].config.bucket = Some(Location::Folder(dir.path().join("own")));
+    rig.cluster.run(2);
+    let refusal = rig.cluster.refusal(2).await;
+    assert!(refusal.contains("give every store node the same bucket"), "{refusal}");
+    rig.store(1).await;
+    rig.check_stored().await;
+}
+
+#[tokio::test]
+async fn settings_that_need_a_bucket_or_would_lose_it_are_refused() {
+    type Setting = fn(&mut backtrail_store::Config);
+    let cases: [(Setting, &str); 3] = [
+        (|it| it.retention = "error=2d,slow=1d".parse().ok(), "needs --bucket"),
+        (|it| it.bucket = Some(Location::Folder(it.data_dir.join("bucket"))), "inside --data-dir"),
+        (
+            |it| {
+                (it.retention, it.bucket) =
+                    ("error=2d,slow=1m".parse().ok(), Some(Location::Folder(it.run_dir.clone())))
+            },
+            "shorter than --move-after",
+        ),
+    ];
+    for (setting, expected) in cases {
+        let config = Cluster::plan(1, setting).stores[0].config.clone();
+        let refusal = backtrail_store::run(config, <_>::default()).await.unwrap_err().to_string();
+        assert!(refusal.contains(expected), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_trace_that_no_replica_can_read_holds_up_no_other_and_is_never_called_expired() {
+    // The record's header and its pack's head, or else its block.
+    for (page, len) in [(0, 512), (1, 512)] {
+        let mut rig = Rig::start(1, 1).await;
+        rig.store(2).await;
+        let seal = Seal {
+            trace: TraceId(rand::random()),
+            spans: crate::writer::spans("lost", 6000),
+            ..rig.seal(Class::Error)
+        };
+        let victim = rig.commit(seal).await;
+        rig.store(2).await;
+        rig.cluster.stop(0).await;
+        let (log, offset) = record_with(&rig.cluster, 0, 0, &victim.0).unwrap();
+        zero(&log, offset + page * 4096, len);
+        std::fs::remove_dir_all(rig.cluster.data(0).join("group-0/index")).unwrap();
+        rig.cluster.run(0);
+        rig.cluster.settle().await;
+        assert_eq!(rig.cluster.try_read(0, victim).await.unwrap_err().0, 503);
+        rig.move_all(4).await;
+        rig.until_off_the_disks().await;
+        rig.check_stored().await;
+        rig.cluster.check_maybe_lost([victim]).await;
+    }
+}
+
+#[tokio::test]
+async fn traces_that_move_while_the_backend_is_down_are_forwarded_with_their_sequels() {
+    let (is_up, taken) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::new(Vec::new())));
+    let take = {
+        let (is_up, taken) = (is_up.clone(), taken.clone());
+        move |body: bytes::Bytes| async move {
+            let took = is_up.load(Relaxed).then(|| taken.lock().unwrap().extend(body));
+            took.ok_or(axum::http::StatusCode::SERVICE_UNAVAILABLE)
+        }
+    };
+    let backend = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", backend.local_addr().unwrap());
+    tokio::spawn(axum::serve(backend, axum::Router::new().fallback(take)).into_future());
+    let mut rig = Rig::start(1, 1).await;
+    rig.cluster.stores[0].config.api.forwarding.forward_to = Some(url.parse().unwrap());
+    rig.restart_all().await;
+    let trace = TraceId::from(7);
+    for order in ["first-stay", "second-stay"] {
+        let seal = Seal { trace, spans: super::span(1, "cart", order, 1), ..rig.seal(Class::Error) };
+        rig.commit(seal).await;
+        rig.move_all(1).await;
+    }
+    // The forwarder loses what it had read.
+    rig.restart_all().await;
+    is_up.store(true, Relaxed);
+    let times = |order: &str| taken.lock().unwrap().windows(order.len()).filter(|it| *it == order.as_bytes()).count();
+    until("the sequel is forwarded", async || times("second-stay") > 0).await;
+    assert_eq!(["first-stay", "second-stay"].map(times), [1, 1]);
+    rig.until_off_the_disks().await;
 }

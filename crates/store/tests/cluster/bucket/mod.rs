@@ -3,14 +3,17 @@
 mod answers;
 mod expiry;
 mod faults;
+mod marks;
 mod objects;
+mod restoring;
+mod s3;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use backtrail_archive::Location;
 use backtrail_model::{Cause, Class, Headline, Seal, Source, SpanBuffer, SpanGroup, Ticket, TraceId, TriggerNote};
-use backtrail_store::BucketConfig;
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use objects::Objects;
 use serde_json::Value;
@@ -21,6 +24,7 @@ use crate::writer::{Writer, field};
 
 const HOUR_S: i64 = 3600;
 const DAY_S: i64 = 24 * HOUR_S;
+const MONTH: Duration = Duration::from_hours(30 * 24);
 
 /// A cluster that moves traces after an hour, and keeps them for 30 days.
 struct Rig {
@@ -44,15 +48,15 @@ fn span(id: u64, service: &str, order: &str, start_unix_ns: u64) -> SpanBuffer {
 
 impl Rig {
     async fn start(nodes: usize, shards: u32) -> Self {
-        let mut cluster = Cluster::plan(nodes, |config| config.retention = Some(Duration::from_hours(30 * 24)));
+        Self::start_with(nodes, shards, None).await
+    }
+
+    /// With a `location`, `objects` is not used.
+    async fn start_with(nodes: usize, shards: u32, location: Option<Location>) -> Self {
+        let mut cluster = Cluster::plan(nodes, |config| config.retention = Some(MONTH.into()));
         let objects = Arc::<Objects>::default();
-        for store in &mut cluster.stores {
-            store.config.bucket = Some(BucketConfig {
-                objects: objects.shared(),
-                move_after: Duration::from_hours(1),
-                class_retention: Vec::new(),
-            });
-        }
+        let location = location.unwrap_or_else(|| objects.shared());
+        cluster.stores.iter_mut().for_each(|store| store.config.bucket = Some(location.clone()));
         cluster.found(shards).await;
         Self { writer: cluster.writer(), cluster, objects, skipped_s: 0 }
     }

@@ -28,6 +28,13 @@ pub enum Fault {
     Forgetful,
     /// It lets so many requests pass, and holds the rest until the fault changes.
     HoldsAfter(usize),
+    /// It is absent for all but this owner's objects.
+    OnlyFor(u64),
+}
+
+/// Records are written on a timer. They are not counted or listed, but an outage reaches them.
+fn is_record(path: &Path) -> bool {
+    ["latest/", "deleted/", "probes/"].iter().any(|folder| path.as_ref().starts_with(folder))
 }
 
 #[derive(Debug, Default)]
@@ -57,6 +64,7 @@ impl Objects {
         for ObjectMeta { location, .. } in self.memory.list(None).try_collect::<Vec<_>>().await.unwrap() {
             all.push((location.clone(), self.memory.get(&location).await.unwrap().bytes().await.unwrap()));
         }
+        all.retain(|(path, _)| !is_record(path));
         all
     }
 
@@ -68,14 +76,19 @@ impl Objects {
     }
 
     async fn admit(&self, path: &Path) -> Result<()> {
-        let earlier = {
+        let earlier = if is_record(path) {
+            0
+        } else {
             let mut requests = self.requests.lock().unwrap();
             requests.push(path.clone());
             requests.len() - 1
         };
         let fault = *self.fault.borrow();
         match fault {
-            Fault::Absent => return Err(Error::Generic { store: "test", source: "connection refused".into() }),
+            Fault::OnlyFor(owner) if path.as_ref().starts_with(&format!("{owner:016x}")) => {}
+            Fault::Absent | Fault::OnlyFor(_) => {
+                return Err(Error::Generic { store: "test", source: "connection refused".into() });
+            }
             Fault::Slow(delay) => tokio::time::sleep(delay).await,
             Fault::HoldsAfter(count) if earlier >= count => {
                 self.fault.subscribe().wait_for(|now| *now != fault).await.map(drop).unwrap()
@@ -85,8 +98,8 @@ impl Objects {
         Ok(())
     }
 
-    pub fn shared(self: &Arc<Self>) -> Arc<dyn ObjectStore> {
-        self.clone()
+    pub fn shared(self: &Arc<Self>) -> backtrail_archive::Location {
+        backtrail_archive::Location::Open(self.clone())
     }
 }
 

@@ -1,0 +1,138 @@
+//! Taking deleted traces' content out of parts.
+//!
+//! A part's data is overwritten under its own name. Every block and page stays where it was, so each manifest that names the part
+//! stays right, also that of an old backup, and none can bring the content back.
+//!
+//! A block with a deleted entry is zeroed, and begins with a *redirect* to a copy in which that entry is empty. The copy is
+//! appended to the data. Cards and terms stay: they hold only IDs, times, counts and hashes.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use backtrail_model::Category;
+use backtrail_model::version::Version;
+use backtrail_pack::{Block, Extent, is_intact};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
+
+use crate::bucket::{LISTING_PATIENCE, Page, timed};
+use crate::part::{Guide, TRAILER_LEN, Wanted};
+use crate::writer::one_block;
+use crate::{Bucket, Card, Error, Prefix, Shelf, unstamp};
+
+const REDIRECT: &[u8; 8] = b"BT-MOVED";
+
+/// Where the block that stood in these bytes lies now.
+pub(crate) fn redirect(block: &[u8]) -> Option<Page> {
+    Page::from_bytes(block.strip_prefix(REDIRECT)?)
+}
+
+/// The data without the content of these traces. It is unchanged if it had none. `None` if it is damaged.
+fn scrubbed(data: &Bytes, deleted: &Wanted, version: Version) -> Option<Vec<u8>> {
+    let footer = Guide::place(data, data.len() as u64)?.start as usize;
+    let guide: Guide = unstamp(&data[footer..])?;
+    // By offset: each block, the number of its slots, and the deleted ones.
+    let mut blocks = BTreeMap::<u32, (Extent, u32, BTreeSet<u32>)>::new();
+    for page in &guide.cards {
+        for card in unstamp::<Vec<Card>>(&page.within(0, data)?)? {
+            for entry in card.seals.iter().flat_map(|sealed| sealed.chunks.iter().chain([&sealed.seal])) {
+                let (_, slots, gone) = blocks.entry(entry.block.offset).or_insert((entry.block, 0, BTreeSet::new()));
+                *slots = entry.slot.saturating_add(1).max(*slots);
+                gone.extend(deleted.has(card.trace).then_some(entry.slot));
+            }
+        }
+    }
+    let mut new = data[..footer].to_vec();
+    for (first, slots, gone) in blocks.into_values().filter(|(_, _, gone)| !gone.is_empty()) {
+        let present = redirect(first.of(data).ok()?).map_or(first, Page::extent);
+        let bytes = present.of(data).ok()?;
+        // A block that is damaged is of no use to its other traces either.
+        if !is_intact(bytes) {
+            new.get_mut(present.range())?.fill(0);
+            continue;
+        }
+        let block = Block::open(bytes).ok()?;
+        let contents = (0..slots).map(|slot| block.entry(slot).ok()).collect::<Option<Vec<_>>>()?;
+        let is_empty =
+            |&slot: &u32| contents.get(slot as usize).is_some_and(|it| it.evidence.is_none() && it.spans.is_empty());
+        if gone.iter().all(is_empty) {
+            continue;
+        }
+        let left = (0..).zip(contents).map(|(slot, content)| (!gone.contains(&slot)).then_some(content));
+        let copy = Page::append(&mut new, &one_block(version, left)?);
+        new.get_mut(present.range())?.fill(0);
+        let pointer = [&REDIRECT[..], &copy.to_bytes()].concat();
+        new.get_mut(first.range())?.get_mut(..pointer.len())?.copy_from_slice(&pointer);
+    }
+    new.extend_from_slice(&data[footer..]);
+    u32::try_from(new.len()).ok().map(|_| new)
+}
+
+impl Bucket {
+    /// Erases the traces from all of these owners' parts, also from those of failed moves, which no shelf names. An object that
+    /// fails does not hold up the rest.
+    pub async fn erase(&self, owners: &[u64], shelf: &Shelf, deleted: &Wanted, version: Version) -> Result<(), Error> {
+        let mut is_affected = HashMap::new();
+        for part in &shelf.parts {
+            is_affected.insert(part.listing.guide.path(), false);
+            is_affected.insert(part.listing.data.path(), part.guide.among(deleted).next().is_some());
+        }
+        let mut outcome = Ok(());
+        for (&owner, class) in owners.iter().flat_map(|owner| Category::ALL.map(|class| (owner, class))) {
+            let listing = self.objects.list(Some(&Prefix::folder_of(owner, Some(class)).into())).try_collect();
+            let objects: Vec<_> =
+                tokio::time::timeout(LISTING_PATIENCE, listing).await.map_err(|_| Error::Silent)??;
+            for object in objects {
+                let erasing = async {
+                    let is_affected = match is_affected.get(&object.location) {
+                        Some(&known) => known,
+                        None => self.guide_in(&object).await?.is_some_and(|it| it.among(deleted).next().is_some()),
+                    };
+                    if is_affected { self.erase_from(&object.location, deleted, version).await } else { Ok(()) }
+                };
+                outcome = outcome.and(erasing.await);
+            }
+        }
+        outcome
+    }
+
+    /// `None` unless the object is a part's data.
+    async fn guide_in(&self, ObjectMeta { location, size, .. }: &ObjectMeta) -> Result<Option<Guide>, Error> {
+        let Some(start) = size.checked_sub(TRAILER_LEN as u64) else { return Ok(None) };
+        let trailer = timed(0, self.objects.get_range(location, start..*size)).await??;
+        let Some(place) = Guide::place(&trailer, *size) else { return Ok(None) };
+        Ok(unstamp(&timed(place.end - place.start, self.objects.get_range(location, place)).await??))
+    }
+
+    async fn erase_from(&self, path: &Path, deleted: &Wanted, version: Version) -> Result<(), Error> {
+        let download = async || {
+            let found = timed(0, self.objects.get(path)).await??;
+            let seen = UpdateVersion { e_tag: found.meta.e_tag.clone(), version: found.meta.version.clone() };
+            Ok::<_, Error>((seen, timed(found.meta.size, found.bytes()).await??))
+        };
+        let ((seen, data), deleted) = (download().await?, deleted.clone());
+        let failed = |why| Error::Failed(format!("{path} {why}"));
+        let old = data.clone();
+        let new = tokio::task::spawn_blocking(move || scrubbed(&old, &deleted, version)).await.ok().flatten();
+        let new = Bytes::from(new.ok_or(failed("is damaged, so a deleted trace cannot be taken out of it"))?);
+        if new == data {
+            return Ok(());
+        }
+        // The object is the only copy of its other traces, so a fault of the download must not become part of it.
+        (download().await?.1 == data).then_some(()).ok_or(failed("changed between two downloads"))?;
+        // A deposed leader's upload must not undo its successor's. A folder has no such condition.
+        let upload =
+            |mode: PutMode| timed(new.len() as u64, self.objects.put_opts(path, new.clone().into(), mode.into()));
+        match upload(PutMode::Update(seen)).await? {
+            Err(object_store::Error::NotImplemented { .. }) => upload(PutMode::Overwrite).await??,
+            uploaded => uploaded?,
+        };
+        for _ in 0..2 {
+            if download().await?.1 == new {
+                return Ok(());
+            }
+        }
+        Err(failed("is not what was uploaded"))
+    }
+}

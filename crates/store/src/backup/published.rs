@@ -1,0 +1,116 @@
+//! The backup that a bucket always holds.
+//!
+//! Each group's leader writes a base to `latest/CLUSTER/GROUP`. A shard's names all that the shard has moved. Those bases make a
+//! backup without entries, which is restored like any other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, bail};
+use backtrail_archive::{Bucket, Location};
+use serde::{Deserialize, Serialize};
+
+use super::save::LIMITS;
+use super::{MANIFEST_FILE, Manifest, Page, close};
+use crate::cluster_id::ClusterId;
+use crate::disk::log::{Base, Log};
+use crate::disk::small;
+use crate::layout::Layout;
+use crate::node::group_dir;
+use crate::past::Past;
+use crate::raft::Group;
+
+const FOLDER: &str = "latest";
+
+#[derive(Serialize, Deserialize)]
+pub struct Published {
+    pub base: Base,
+    /// It stands for every commit from before this time.
+    pub lacks_since_us: u64,
+    /// Given by the fleet's group.
+    pub whole: Option<Whole>,
+}
+
+/// What holds for the whole cluster.
+#[derive(Serialize, Deserialize)]
+pub struct Whole(Manifest);
+
+impl Whole {
+    pub fn of(layout: &Layout, past: Past) -> Self {
+        Self(Manifest::of(layout, past, vec![None; layout.places.len()]))
+    }
+}
+
+impl Published {
+    pub fn path(cluster: impl std::fmt::Display, group: Group) -> String {
+        format!("{FOLDER}/{cluster}/{group}")
+    }
+}
+
+fn show(unix_us: u64) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(unix_us))
+}
+
+/// Makes a backup in the folder, and says what it lacks. A URL that ends with `/latest/CLUSTER` chooses among several clusters.
+pub async fn download(url: &str, dir: &Path) -> anyhow::Result<String> {
+    let (root, chosen) = url.trim_end_matches('/').rsplit_once(&format!("/{FOLDER}/")).unzip();
+    let location = root.unwrap_or(url).parse::<Location>().map_err(anyhow::Error::msg)?;
+    if let Location::Folder(path) = &location {
+        path.read_dir().with_context(|| format!("cannot read {}", path.display()))?;
+    }
+    let bucket = Bucket::new(location.open()?);
+    let (mut manifest, fleet) =
+        find(&bucket, chosen).await.with_context(|| format!("cannot restore from {location}"))?;
+    let (cluster, shards, lock) = (manifest.cluster, manifest.ends.len() as Group - 1, Arc::new(File::open(dir)?));
+    let mut all = Vec::new();
+    for shard in 0..shards {
+        all.push(bucket.read_record::<Published>(&Published::path(cluster, shard)).await?);
+    }
+    let since_us = all.iter().map(|shard| shard.lacks_since_us).min().unwrap_or(0);
+    let fleet_us = fleet.lacks_since_us;
+    for (Published { base, .. }, group) in all.into_iter().chain([fleet]).zip(0..) {
+        let log = Arc::new(Log::open(&group_dir(dir, group), LIMITS, lock.clone())?);
+        Page::Base(base).add_to(&log).await?;
+        manifest.ends[group as usize] = log.last();
+        close(&log).await;
+    }
+    small::save(&dir.join(MANIFEST_FILE), &manifest)?;
+    let (since, fleet) = (show(since_us), show(fleet_us));
+    Ok(format!("It lacks the traces that were stored from {since} on, and has the roster and the ledger of {fleet}."))
+}
+
+/// The fleet's record of the one cluster that has published every group, and that no other such has replaced.
+async fn find(bucket: &Bucket, chosen: Option<&str>) -> anyhow::Result<(Manifest, Published)> {
+    let mut groups = BTreeMap::<String, BTreeSet<Group>>::new();
+    for path in bucket.list(FOLDER).await? {
+        if let [_, cluster, group] = Vec::from_iter(path.split('/'))[..]
+            && chosen.is_none_or(|chosen| chosen == cluster)
+        {
+            groups.entry(cluster.into()).or_default().extend(group.parse::<Group>());
+        }
+    }
+    let mut found = Vec::new();
+    for (cluster, groups) in groups {
+        let Some(&last) = groups.last().filter(|&&last| last > 0 && last as usize + 1 == groups.len()) else {
+            continue;
+        };
+        let mut fleet: Published = bucket.read_record(&Published::path(cluster, last)).await?;
+        let manifest = fleet.whole.take().map(|whole| whole.0).filter(|it| it.ends.len() == groups.len());
+        found.extend(manifest.map(|manifest| (manifest, fleet)));
+    }
+    let clusters = Vec::from_iter(found.iter().map(|(manifest, _)| manifest.cluster));
+    found.retain(|(manifest, _)| !clusters.iter().any(|other: &ClusterId| other.replaces(manifest.cluster)));
+    if found.len() > 1 {
+        let line = |(it, fleet): &(Manifest, Published)| {
+            format!("\n  /{FOLDER}/{}, last written {}", it.cluster, show(fleet.lacks_since_us))
+        };
+        bail!(
+            "several clusters have used it, so add one of these to its URL:{}",
+            String::from_iter(found.iter().map(line))
+        );
+    }
+    found.pop().context("no such cluster has written all of its shards there")
+}
