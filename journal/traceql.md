@@ -58,14 +58,6 @@ Grafana itself has not been run.
 With one upgraded store node among three, and a coordinator of 0.7.0, a query listed and counted the same 15 traces as the older filter. The store tried
 each shard's next replica until one knew the variant. The drafts were reported as unsearched.
 
-## Not built: speed
+## Speed
 
-A search still confirms each candidate on the node that was asked, from OTLP. Only the tests call `Sieve`, which tests a block's rows. Nothing below has been
-tried or measured.
-
-- A shard could sieve its own candidates before it answers a `Seek` or a tally: a row's position gives its commit, and the directory gives its block. A row with several
-  entries, or a query on the verdict, would stay a candidate. An older shard that skips the new field only sends more candidates.
-- A segment's least and greatest number for each key could be terms of the existing index. In an order-preserving code, `max > N` holds exactly if some bit of `max` is one
-  where that of N is zero, with the same bits above. So a segment lists one term for each one bit, and a query asks for one for each zero bit: at most 32, with outward
-  rounding to `f32`. Followers would copy these with the run, and a run without a marker term would skip nothing, so older indexes would still open.
-- The term index lacks a shard's last two minutes and its unfinished segment, which is most of a store of 100,000 traces. Those need bounds in memory.
+See [Quick filters](quick-filters.md).
