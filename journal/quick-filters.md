@@ -52,7 +52,7 @@ in an array, and rejects hex IDs without unpacking them. The seeded tests of que
 | Its extremes | | 36 |
 | **The term index's reading** | **270** | **271** |
 
-Opening got cheaper in two places. The words' decoder works in windows of a fixed size, which halved its instructions, and a known string no longer returns through memory.
+Opening got cheaper in two places. The words' decoder works in windows of a fixed size, and a known string no longer returns through memory.
 Reads by ID open blocks in the same way. A calm node does pay more: its leaders open each block once more.
 
 ## Sifting
