@@ -10,6 +10,9 @@ use crate::rulings::{Concerned, Silent};
 use crate::time::Instant;
 use crate::trace::{Common, Effect, Output};
 
+/// Bounds the stages that nothing takes, as in the simulator.
+const MOST_STAGES: usize = 1 << 14;
+
 /// The time of a part's turn, and the round that was then being filled.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Assumed {
@@ -42,6 +45,7 @@ impl Coordinator {
             self.parts[number].committing += 1;
             self.to_store.extend(self.commits.push(seal, *now).map(StoreRequest::Seal));
         }
+        self.stages.extend(output.stages.drain(..).take(MOST_STAGES - self.stages.len()));
         let mut has_missed_a_loss = None;
         for effect in output.effects.drain(..) {
             match effect {

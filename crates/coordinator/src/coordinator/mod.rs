@@ -45,6 +45,8 @@ pub struct Coordinator {
     common: Common,
     parts: Vec<Berth>,
     jobs: Vec<Job>,
+    /// Of the first revisions that have been committed since the shell last took these.
+    pub(crate) stages: Vec<crate::trace::Stages>,
     lend_at: Instant,
     /// Some trace has waited for the limit in this period.
     was_blocked: bool,
@@ -96,6 +98,7 @@ impl Coordinator {
             answers: None,
             common: Common { rounds: Rounds::new(&settings), settings, ..Common::default() },
             jobs: Vec::new(),
+            stages: Vec::new(),
             lend_at: Instant::START,
             was_blocked: false,
             links: Links::default(),

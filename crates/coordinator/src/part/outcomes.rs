@@ -103,7 +103,7 @@ impl Turn<'_> {
         let collection = self.table.live(ticket).expect("it is committing");
         let seal = collection.spool.lent_to.as_deref().expect("it has a seal");
         let first_bytes = (seal.base == 0).then_some(collection.spool.total);
-        sealed.count_commit(seal, &mut self.shared);
+        sealed.count_commit(seal, &collection.dates, &mut self.shared);
         if sealed.was_slow_to_commit(self.shared.now) {
             collection.revisit(Revisit::Search);
         }

@@ -159,6 +159,7 @@ impl Driver {
             self.send();
             let busy = woke.elapsed();
             metrics.update(self.core.stats(), busy);
+            metrics.observe(self.core.stages.drain(..));
             self.node.set_ready(self.core.is_ready());
             match stop_by {
                 None if self.shutdown.is_cancelled() => {

@@ -4,12 +4,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use backtrail_model::Class;
-use backtrail_node::prometheus::Counter;
+use backtrail_node::prometheus::local::LocalHistogram;
+use backtrail_node::prometheus::{Counter, HistogramOpts, HistogramVec};
 use backtrail_node::{Metrics, throttled};
 use backtrail_wire::link::Share;
 
 use crate::admission::Bottleneck;
 use crate::stats::{Reopening, Skip, Stats};
+use crate::trace::Stages;
 
 type Reading = fn(&Stats) -> u64;
 
@@ -64,12 +66,19 @@ const GAUGES: [(&str, &str, Reading); 19] = [
     ("shedding", "1 while new traces are being refused for overload.", |stats| stats.is_shedding.into()),
 ];
 
+/// Finer around the wait for a first export, which most of a trace's time is.
+const STAGE_BUCKETS_S: [f64; 21] =
+    [0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.7, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0, 5.5, 6.0, 6.5, 7.0, 8.0, 10.0, 20.0];
+
 fn percent(share: Share) -> u64 {
     (100.0 * share.fraction()) as u64
 }
 
-/// The latest counts, and the time that the core's thread has been busy.
-pub(super) struct CoreMetrics(Arc<Mutex<(Stats, Duration)>>);
+pub(super) struct CoreMetrics {
+    /// The counts, and the time that the core's thread has been busy.
+    latest: Arc<Mutex<(Stats, Duration)>>,
+    stages: [LocalHistogram; Stages::NAMES.len()],
+}
 
 impl CoreMetrics {
     pub(super) fn new(metrics: &Metrics) -> Self {
@@ -108,11 +117,21 @@ impl CoreMetrics {
             }
             busy.inc_by((busy_for.as_secs_f64() - busy.get()).max(0.0));
         });
-        Self(latest)
+        let help = "The time of each stage from a trigger to the commit of its trace's first revision.";
+        let stages = HistogramOpts::new("stage_seconds", help).buckets(STAGE_BUCKETS_S.into());
+        let stages = metrics.register(HistogramVec::new(stages, &["stage"]));
+        Self { latest, stages: Stages::NAMES.map(|stage| stages.with_label_values(&[stage]).local()) }
+    }
+
+    pub(super) fn observe(&self, traces: impl Iterator<Item = Stages>) {
+        for (length, stage) in traces.flat_map(|Stages(lengths)| lengths.into_iter().zip(&self.stages)) {
+            stage.observe(length.0 as f64 / 1e6);
+        }
+        self.stages.iter().for_each(LocalHistogram::flush);
     }
 
     pub(super) fn update(&self, stats: Stats, busy: Duration) {
-        let mut latest = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
         if stats.refused != latest.0.refused {
             let [slow, error, manual] = stats.refused;
             throttled!(

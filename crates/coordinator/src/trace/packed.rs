@@ -200,7 +200,11 @@ impl Finished {
             panic!("the trace has committed while it was packed")
         };
         let (sealed, first) = (clearance.sealed, packed.triggers.first.map(|first| first.id));
-        sealed.count_commit(packed.spool.lent_to.as_deref().expect("a finished trace has its seal"), shared);
+        sealed.count_commit(
+            packed.spool.lent_to.as_deref().expect("a finished trace has its seal"),
+            &self.dates,
+            shared,
+        );
         packed.spool.close(shared);
         for &Drained { id, host, generation, received, .. } in &packed.streams {
             let (by, taken) = (first.filter(|first| first.host == id), received.into());

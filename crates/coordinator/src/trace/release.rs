@@ -3,7 +3,9 @@
 use backtrail_model::{GapReason, HostId, Seal, Ticket, TraceId};
 use backtrail_wire::link::{Outcome, ToAgent};
 
+use super::dates::Dates;
 use super::seal::Sealed;
+use super::stages::Stages;
 use super::triggers::Triggers;
 use super::{Effect, Shared};
 use crate::ids::HostIndex;
@@ -16,7 +18,9 @@ impl Sealed {
         now - self.sent_at > DELIVERY
     }
 
-    pub(crate) fn count_commit(&self, seal: &Seal, shared: &mut Shared) {
+    pub(crate) fn count_commit(&self, seal: &Seal, dates: &Dates, shared: &mut Shared) {
+        let stages = (seal.base == 0).then(|| Stages::new(dates, self.sent_at, shared.now));
+        shared.output.stages.extend(stages);
         let stats = &mut shared.stats;
         match seal.gaps.iter().any(|gap| gap.reason != GapReason::Unverified) {
             true => stats.partial += 1,

@@ -69,6 +69,7 @@ pub(crate) enum Effect {
 pub(crate) struct Output {
     pub effects: Vec<Effect>,
     pub to_store: Vec<StoreRequest>,
+    pub stages: Vec<super::Stages>,
     /// No output: each piece's facts are checked here, in memory that stays in the cache.
     pub(super) scratch: backtrail_proof::Facts,
 }
