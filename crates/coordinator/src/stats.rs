@@ -91,6 +91,8 @@ pub struct Stats {
     pub traces: u64,
     /// Traces that wait their turn, pinned on their hosts.
     pub backlog: u64,
+    /// A dead coordinator's traces that have yet to join those.
+    pub inherited: u64,
     /// Seals that wait for room on their way to the store.
     pub waiting_seals: u64,
     /// Traces that are finished, and wait only for a first export.
@@ -125,7 +127,7 @@ impl Stats {
             ($($field:ident),*) => { $(self.$field = parts.clone().map(|part| part.$field).sum();)* };
         }
         sum!(offers, rolled, held, complete, unverified, partial, later_revisions, conflicts, chunks);
-        sum!(verdicts, traces, backlog, settling, held_bytes, in_hand_bytes);
+        sum!(verdicts, traces, backlog, inherited, settling, held_bytes, in_hand_bytes);
         sum!(refused_related, first_export_gaps, revisits, prior_reads);
         sum!(arrivals, begun, walking);
         self.skipped_waits = std::array::from_fn(|skip| parts.clone().map(|part| part.skipped_waits[skip]).sum());

@@ -81,12 +81,11 @@ fn survivors_with_a_third_to_spare_take_over_from_a_loss_of_power_in_time_and_na
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: fresh traces")]
-fn known_issue_a_loss_of_power_in_a_storm_needs_hardly_any_holds() {
+fn a_loss_of_power_in_a_storm_needs_hardly_any_holds() {
     let roomy = FaultKind::SlowCoordinatorLink { bytes_per_s: 1_700_000 };
     for (seed, class) in (1..=6).flat_map(|seed| [(seed, Some(Class::Slow)), (seed, None)]) {
         let (_, held) = check_survivors((seed, class), roomy, FaultKind::LoseCoordinator, 100);
-        assert!(held < 0.015, "KNOWN ISSUE: fresh traces wait behind inherited ones, and {held} are held");
+        assert!(held < 0.015, "fresh traces wait behind inherited ones, and {held} are held with seed {seed}");
     }
 }
 

@@ -221,7 +221,7 @@ pub struct Offer {
     pub reason: OfferReason,
     /// How long the agent has had this offer to make. The seal's deadline counts from then.
     pub waited_ms: u32,
-    /// Retired, and always false.
+    /// A coordinator that has gone silent or away had pinned the trace on every host, so it needs no hold.
     pub is_pinned: bool,
     /// The hosts that the piece's trails name, each once.
     pub crumbs: SmallVec<[Crumb; 8]>,

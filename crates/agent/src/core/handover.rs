@@ -24,6 +24,16 @@ impl Agent {
         }
     }
 
+    /// Whether a coordinator that is now out of touch had pinned the trace on every host, for all of its triggers here.
+    pub(super) fn is_inherited(&self, hash: u64) -> bool {
+        self.pins.get(hash).is_some_and(|pin| {
+            let Some((asked, orphaned_ms)) = pin.asked.and_then(|it| Some((it, it.orphaned_ms?))) else { return false };
+            let fired_ms = pin.pending.first().map_or(asked.since_ms, |first| first.since_ms);
+            (orphaned_ms >= fired_ms + PINNED_AFTER_MS && pin.pending.iter().all(|it| it.offered))
+                && self.was_called(hash)
+        })
+    }
+
     /// The earliest time at which the pin is offered to `owner`, if that would take it over.
     pub(super) fn handover_ms(&self, hash: u64, pin: &Pin, owner: usize) -> Option<u64> {
         let former = usize::from(pin.offered?.link);

@@ -73,6 +73,8 @@ pub struct Link {
     pub turns: [VecDeque<u64>; Rank::ALL.len()],
     /// In the order in which they must go out.
     pub owed: VecDeque<Owed>,
+    /// How many of those are answers to roll calls.
+    pub owed_answers: usize,
     /// Roll calls and pings that join `owed` behind the pieces of the next review.
     pub roll_calls: Vec<Owed>,
     pub pings: usize,

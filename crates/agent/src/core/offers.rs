@@ -201,6 +201,7 @@ impl Agent {
 
     /// An owner that `has_earlier` offers is sent only the new triggers.
     fn send_offers(&mut self, hash: u64, owner: usize, has_earlier: bool) {
+        let is_pinned = self.is_inherited(hash);
         let (pin, now_ms) = (self.pins.get_mut(hash).expect("only a pin is offered"), self.now.ms);
         pin.read_up(&mut self.pool, self.now);
         if pin.pending.iter().any(|pending| !pending.offered) {
@@ -211,7 +212,7 @@ impl Agent {
         let mut offer = |reason, since_ms: u64| {
             let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
             let crumbs = pin.learnt.crumbs[..].into();
-            let offer = Offer { trace: pin.trace, reason, waited_ms, is_pinned: false, crumbs, made_at_ms: now_ms };
+            let offer = Offer { trace: pin.trace, reason, waited_ms, is_pinned, crumbs, made_at_ms: now_ms };
             self.links[owner].out.push(ToCoordinator::Offer(Box::new(offer)));
             self.links[owner].window.note_sent();
         };

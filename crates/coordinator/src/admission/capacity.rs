@@ -122,6 +122,8 @@ pub(crate) struct Load {
     /// All its traces, and those that have yet to begin.
     pub traces: u64,
     pub queued: u64,
+    /// While any of these wait, the heir has no room, so that their other hosts put off their own offers.
+    pub inherited: u64,
     /// The usual wait for a first export.
     pub export_wait: Micros,
     /// Hosts that many traces cross will soon be short of pins.
@@ -295,7 +297,7 @@ impl Capacity {
         if now - self.crawled_at < PROBED_FOR {
             shares.wanted = shares.wanted.min(Share::of(LEAST_SHARE));
         }
-        if now - self.measured_at < NO_ROOM_FOR {
+        if now - self.measured_at < NO_ROOM_FOR || load.inherited > 0 {
             shares.wanted = shares.wanted.min(Share::NEARLY_ALL);
         }
         let is_news = shares.differs_noticeably_from(told);

@@ -74,6 +74,7 @@ impl Coordinator {
             arrivals,
             traces,
             queued: backlog,
+            inherited: self.stats.inherited,
             export_wait: Micros::from(settings.export_delay).min(DEADLINE) * 9 / 10,
             are_many_heard_slowly: fleet.are_many_heard_slowly(*now),
             are_hosts_crowded: fleet.are_busy_hosts_crowded(*now),

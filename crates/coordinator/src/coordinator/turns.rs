@@ -10,7 +10,7 @@ use super::effects::Assumed;
 use crate::ids::{LinkId, part_of_ticket};
 use crate::part::{Errand, Giant, Input, Part, Quota, USUAL_BYTES};
 use crate::stats::Stats;
-use crate::time::{DELIVERY, SILENCE, next_beat};
+use crate::time::{DELIVERY, Micros, SILENCE, next_beat};
 use crate::trace::Common;
 
 /// No more parts than this are expected to have a giant at once, so further parts do not make each one's share smaller.
@@ -18,6 +18,9 @@ const GIANTS_AT_ONCE: usize = 4;
 
 /// Slow traces begin oldest first, unless the queue holds this many seconds of them.
 const LONGEST_IN_ORDER_S: f64 = 3.0;
+
+/// Inherited traces begin early at the rate that is being pulled, or at this one. So that rate grows until a queue shows.
+const LEAST_SPARE_PER_S: f64 = 20.0;
 
 /// What the coordinator keeps of a part, whether or not it is lent.
 #[derive(Debug)]
@@ -192,6 +195,8 @@ impl Coordinator {
             flooded_rank: self.capacity.flooded_rank(),
             overdue: (overdue.start, overdue.end),
             longest_in_time: DELIVERY - self.pulls.walk_time() - self.commits.median() - SILENCE,
+            spare_interval: (!self.pulls.is_queue_here() && self.commits.waiting() == 0)
+                .then(|| Micros((1e6 * parts as f64 / self.pulls.per_s().max(LEAST_SPARE_PER_S)) as i64)),
             are_too_many: self.is_flooded() || self.stats.backlog as f64 > LONGEST_IN_ORDER_S * self.pulls.per_s(),
         }
     }

@@ -36,6 +36,8 @@ pub(crate) struct Quota {
     pub longest_in_time: Micros,
     /// More traces wait than could all be in time.
     pub are_too_many: bool,
+    /// While it has time to spare: how often an inherited trace may begin early.
+    pub spare_interval: Option<Micros>,
 }
 
 impl Turn<'_> {
@@ -58,7 +60,7 @@ impl Turn<'_> {
                     let rank = trigger.filter(|_| !is_stored).map(|trigger| trigger.rank());
                     self.shared.stats.arrivals.count(trace, rank, self.quota.shares);
                 }
-                self.backlog.open(Admitted::new(trace, is_stored, self.shared.now), place)
+                self.backlog.open(Admitted::new(trace, is_stored, self.shared.now), place, &claim)
             }
         };
         self.backlog.add(seat, claim, place, fired_at);
@@ -86,7 +88,7 @@ impl Turn<'_> {
         Ok(())
     }
 
-    fn most_held(&self) -> usize {
+    pub(super) fn most_held(&self) -> usize {
         most_held(self.shared.fleet.len()).div_ceil(self.shared.settings.parts)
     }
 
@@ -97,7 +99,7 @@ impl Turn<'_> {
     /// No error is refused for want of room that a lower trace holds. It takes the place of one that waits. Those that have
     /// begun cannot give theirs up, so they do not count against it.
     fn admit(&mut self, trace: TraceId, place: Place) -> Admission {
-        let is_any_lower_waiting = self.backlog.queue.len_from(Rank::Error) < self.backlog.len();
+        let is_any_lower_waiting = self.backlog.queue.len_from(Rank::Error) < self.backlog.queued();
         let begun =
             if place.rank() < Rank::Error || is_any_lower_waiting { self.table.len() } else { self.table.urgent() };
         let of = |room: usize, used: usize| (room.saturating_sub(used), room);
@@ -144,13 +146,17 @@ impl Turn<'_> {
 
     /// Begins the traces whose turn it is. The others' origins are told that they wait, and their pins are kept up.
     pub(super) fn serve_backlog(&mut self) {
+        self.queue_inherited_that_are_due();
         for _ in 0..BEGUN_IN_A_TURN.0.min(BEGUN_IN_A_TURN.1 / self.budget.usual_bytes.max(1)) {
             let Some(lowest) = self.lowest_rank_to_begin() else { break };
+            if self.backlog.queued() == 0 && !(lowest == Rank::Related && self.queue_inherited_early()) {
+                break;
+            }
             let in_time_from = self.shared.now - self.quota.longest_in_time;
             let Some(seat) = self.backlog.queue.next(lowest, in_time_from, self.quota.are_too_many) else { break };
             self.begin(seat);
         }
-        self.budget.was_blocked |= self.backlog.len() > 0;
+        self.budget.was_blocked |= self.backlog.queued() > 0;
         self.backlog.end_turn(|origin, trace| {
             if !origin.is_replaced(&self.shared.fleet) {
                 self.shared.send(origin.host, ToAgent::Queued(smallvec![trace]));

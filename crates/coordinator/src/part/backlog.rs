@@ -12,10 +12,10 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::Sender;
-use crate::admission::{Admitted, Place, Queue, Seat};
+use crate::admission::{Admitted, Place, Queue, RENEW_HOLDS_EVERY, Seat};
 use crate::fleet::Revisit;
 use crate::ids::HostIndex;
-use crate::time::Instant;
+use crate::time::{Instant, LONG_AGO};
 use crate::trace::Triggers;
 
 /// An entry with fewer claims than this is not searched for repeated offers.
@@ -58,6 +58,10 @@ impl Claim {
         }
     }
 
+    fn is_pinned(&self) -> bool {
+        matches!(self, Self::Offer(_, offer) if offer.is_pinned)
+    }
+
     fn sender(&self) -> Option<Sender> {
         if let Self::Offer(sender, _) = self { Some(*sender) } else { None }
     }
@@ -80,6 +84,8 @@ pub(super) struct Waiting {
     pub claims: SmallVec<[Claim; 1]>,
     /// The origins that have yet to be told that it waits.
     untold: SmallVec<[Sender; 1]>,
+    /// It has yet to join the queue.
+    is_inherited: bool,
 }
 
 impl Waiting {
@@ -125,6 +131,8 @@ pub(super) struct Backlog {
     entries: Slab<Waiting>,
     seats: HashMap<TraceId, Seat>,
     pub queue: Queue,
+    /// The traces that [have yet to join it](super::inheritance).
+    inherited: Queue,
     /// The seats of flagged traces that have had a claim in this turn. Most are begun in the same turn, and need no timer and no answer.
     newly_flagged: Vec<Seat>,
     /// A timer counts only while its time is its seat's `hold_at`.
@@ -144,6 +152,31 @@ impl Backlog {
         self.entries.len()
     }
 
+    pub(super) fn queued(&self) -> usize {
+        self.queue.len_from(Rank::Related)
+    }
+
+    fn queue_of(&mut self, is_inherited: bool) -> &mut Queue {
+        if is_inherited { &mut self.inherited } else { &mut self.queue }
+    }
+
+    fn join_queue(&mut self, seat: Seat) {
+        let Waiting { place, is_inherited, .. } = &mut self.entries[seat];
+        if std::mem::take(is_inherited) {
+            self.inherited.remove(*place, seat);
+            self.queue.push(*place, seat);
+        }
+    }
+
+    pub(super) fn queue_inherited_before(&mut self, fired_at: Instant) {
+        self.inherited.overdue(Rank::Manual, LONG_AGO..fired_at).into_iter().for_each(|seat| self.join_queue(seat));
+    }
+
+    /// Returns whether there was one.
+    pub(super) fn queue_next_inherited(&mut self) -> bool {
+        self.inherited.next(Rank::Related, LONG_AGO, false).map(|seat| self.join_queue(seat)).is_some()
+    }
+
     pub(super) fn seat_of(&self, trace: TraceId) -> Option<Seat> {
         self.seats.get(&trace).copied()
     }
@@ -156,26 +189,34 @@ impl Backlog {
         self.entries.iter().map(|(_, waiting)| waiting)
     }
 
-    /// Give the new entry its first claim next.
-    pub(super) fn open(&mut self, admitted: Admitted, place: Place) -> Seat {
-        let (claims, untold) = Default::default();
-        let seat = self.entries.insert(Waiting { admitted, place, rank: None, claims, untold });
+    /// Give the new entry its `first` claim next.
+    pub(super) fn open(&mut self, admitted: Admitted, place: Place, first: &Claim) -> Seat {
+        let ((claims, untold), is_inherited) = (Default::default(), first.is_pinned());
+        let seat = self.entries.insert(Waiting { admitted, place, rank: None, claims, untold, is_inherited });
         assert!(self.seats.insert(admitted.trace, seat).is_none(), "a trace has one seat");
-        self.queue.push(place, seat);
+        self.queue_of(is_inherited).push(place, seat);
         seat
     }
 
     /// The claim would have had `place` by itself, and its trigger fired at `fired_at`.
     pub(super) fn add(&mut self, seat: Seat, claim: Claim, place: Place, fired_at: Instant) {
-        let waiting = &mut self.entries[seat];
-        if waiting.place.rank() < place.rank() {
-            self.queue.remove(std::mem::replace(&mut waiting.place, place), seat);
-            self.queue.push(place, seat);
+        let Waiting { place: former, is_inherited, .. } = self.entries[seat];
+        if former.rank() < place.rank() {
+            self.queue_of(is_inherited).remove(former, seat);
+            self.queue_of(is_inherited).push(place, seat);
+            self.entries[seat].place = place;
         }
+        // A manual trigger and late work have clocks of their own.
+        if !matches!(&claim, Claim::Offer(_, offer) if offer.reason.trigger().is_some()) {
+            self.join_queue(seat);
+        }
+        let waiting = &mut self.entries[seat];
         // After a failover, the oldest trigger need not be the first to arrive.
         let (admitted, rank) = (&mut waiting.admitted, claim.trigger().map(|trigger| trigger.rank()));
         admitted.fired_at = admitted.fired_at.min(fired_at);
-        if rank > waiting.rank || !admitted.is_held {
+        if claim.is_pinned() && rank >= waiting.rank {
+            (admitted.is_held, admitted.hold_at) = (true, admitted.queued_at + RENEW_HOLDS_EVERY);
+        } else if rank > waiting.rank || !admitted.is_held {
             // Hosts give up the pins of a lower rank first, so a trace that rises is held again.
             admitted.hold_at = admitted.hold_at.min(admitted.first_hold_at());
         }
@@ -193,7 +234,7 @@ impl Backlog {
     pub(super) fn remove(&mut self, seat: Seat) -> Waiting {
         let waiting = self.entries.remove(seat);
         self.seats.remove(&waiting.admitted.trace);
-        self.queue.remove(waiting.place, seat);
+        self.queue_of(waiting.is_inherited).remove(waiting.place, seat);
         waiting
     }
 

@@ -6,6 +6,7 @@ mod advance;
 mod arrivals;
 mod backlog;
 mod giants;
+mod inheritance;
 mod news;
 mod outcomes;
 mod recent;
@@ -132,6 +133,8 @@ pub(crate) struct Budget {
     /// Each with the time at which it came.
     offers: Offers<(Sender, Instant)>,
     holds: Holds,
+    /// When the next inherited trace may begin early.
+    spare_from: Instant,
     ramp: Ramp,
     /// The large traces that wait for a grant.
     line: VecDeque<Ticket>,
@@ -258,7 +261,8 @@ impl Part {
             turn.advance_due();
             turn.grant_in_line();
         }
-        (stats.traces, stats.backlog) = ((table.len() + backlog.len()) as u64, backlog.len() as u64);
+        (stats.traces, stats.backlog) = ((table.len() + backlog.len()) as u64, backlog.queued() as u64);
+        stats.inherited = (backlog.len() - backlog.queued()) as u64;
         (stats.settling, stats.reopened) = (table.settling() as u64, table.reopened);
         let is_at_rest = stats.held_bytes == 0 && stats.in_hand_bytes == 0 && budget.bulk_bytes == 0;
         assert!(stats.traces > 0 || is_at_rest, "every byte that is counted belongs to a trace");

@@ -36,9 +36,10 @@ const COUNTERS: [(&str, &str, Reading); 17] = [
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];
-const GAUGES: [(&str, &str, Reading); 19] = [
+const GAUGES: [(&str, &str, Reading); 20] = [
     ("traces", "Traces being collected, or waiting their turn.", |stats| stats.traces),
     ("backlog", "Traces that wait their turn, pinned on their hosts.", |stats| stats.backlog),
+    ("inherited", "A dead coordinator's traces that wait until they are due.", |stats| stats.inherited),
     ("settling", "Finished traces that wait only for a stock SDK's export.", |stats| stats.settling),
     ("held_bytes", "Memory of the spans that the store has not acknowledged.", |stats| stats.held_bytes),
     ("notes_bytes", "Memory of the notes, and of the watches that are kept by them.", |stats| stats.notes_bytes),

@@ -130,7 +130,7 @@ impl Collection {
         let share_of = |all: u64| all / 4 * 3 / settings.parts as u64;
         if stats.held_bytes >= share_of(settings.memory) {
             Some(Skip::Memory)
-        } else if stats.traces - stats.backlog >= share_of(settings.max_traces as u64) {
+        } else if stats.traces - stats.backlog - stats.inherited >= share_of(settings.max_traces as u64) {
             Some(Skip::MaxTraces)
         } else {
             self.walk.iter().any(|stream| wants_pins_back(&shared.fleet[stream.host], shared)).then_some(Skip::Pins)

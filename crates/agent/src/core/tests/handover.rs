@@ -33,6 +33,23 @@ fn a_slow_trace_that_is_pinned_everywhere_outwaits_a_stall_unless_that_would_mak
 }
 
 #[test]
+fn an_offer_says_that_its_trace_is_pinned_only_if_the_roll_was_called_well_before_and_no_trigger_is_new() {
+    for (age_ms, fires_again, is_pinned) in [(2_000, false, true), (500, false, false), (2_000, true, false)] {
+        let mut rig = settling(Class::Slow, age_ms);
+        rig.agent.link_down(rig.now, owners(1)[0]);
+        if fires_again {
+            rig.fire(1, Class::Error);
+        }
+        rig.wait(0);
+        let offers = rig.sent.iter().filter_map(|(_, message)| match message {
+            ToCoordinator::Offer(offer) => Some(offer.is_pinned),
+            _ => None,
+        });
+        assert_eq!(offers.min(), Some(is_pinned), "{age_ms} ms");
+    }
+}
+
+#[test]
 fn an_error_outwaits_a_stall_only_in_a_tier_that_has_lately_had_one() {
     for class in [Class::Error, Class::Manual] {
         assert_eq!(moves_after(&mut settling(class, 2_000)), 7);

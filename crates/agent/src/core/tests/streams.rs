@@ -281,6 +281,23 @@ fn a_ping_is_answered_after_the_pieces_and_answers_of_its_frame() {
 }
 
 #[test]
+fn a_host_that_is_far_behind_with_its_pieces_is_only_a_few_rounds_behind_with_its_answers() {
+    let mut rig = Rig::new(64 << 20);
+    (1..=20_000).for_each(|trace| rig.record(&[span(trace, 0, 1_500)]));
+    (1..=20_000).for_each(|trace| rig.agent.receive(rig.now, 0, ask(trace, trace, Class::Slow)));
+    rig.sent.clear();
+    for round in 1..=10 {
+        rig.receive(0, ToAgent::RollCall(Box::new(RollCall { round, ..RollCall::default() })));
+    }
+    let answered = rig.sent.iter().filter_map(|(_, message)| match message {
+        ToCoordinator::RollAnswer(answer) => Some(answer.round),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(answered), Vec::from_iter(1..=7));
+    assert!(rig.pieces().len() < 10_000);
+}
+
+#[test]
 fn a_heap_of_asks_is_pinned_at_once_and_answered_in_slices_before_its_ping() {
     for is_congested in [true, false] {
         let mut rig = Rig::new(64 << 20);
