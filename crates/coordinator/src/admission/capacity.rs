@@ -32,7 +32,8 @@ const RECOVERY: f64 = 0.5;
 const PROBED_FOR: Micros = millis(10_000);
 /// Beyond its wait for a first export, a trace should take this long. Further ones go to a peer that has room.
 const WANTED_DELAY: Micros = millis(1_500);
-/// Work that has waited no longer than this gives no trace to a peer. Nor does a pause, which says nothing of the rate after it.
+/// Work that has waited no longer than this gives no trace to a peer. Nor does a pause or a failover, which say nothing
+/// of the rate after them.
 const STUMBLE: Micros = millis(500);
 /// A coordinator that gives traces to its peers keeps this much work. It must still seal the others, in case a host has died.
 const KEPT: Micros = millis(3_000);
@@ -261,7 +262,7 @@ impl Capacity {
         self.queued.note(load.queued > 0, now);
         self.waiting.note(waiting > 0 && !windows.1.is_out(now), now);
         self.crowded.note(load.are_hosts_crowded, now);
-        self.paused_at = if elapsed > STUMBLE { now } else { self.paused_at };
+        self.paused_at = if elapsed > STUMBLE || load.inherited > 0 { now } else { self.paused_at };
         self.measure(windows, elapsed, now);
 
         self.limited.note(self.bottleneck != Bottleneck::None, now);
