@@ -3,5 +3,80 @@
 ## The question
 
 One machine cannot give six coordinators 2,000 real links each at 75,000 traces/s, and it has no stolen time and no tunnel.
-So: **with the one rule for admission, which stage of a trace takes its time at full size, what are the machines doing meanwhile, and what gives way first after a zone's loss and in twice the storm?**
-The smallest fleet that plays it unthinned has 75 machines of 8 cores.
+So: **with the one rule for admission, which stage of a trace takes its time at full size, what are the machines doing meanwhile, and what gives way first after a zone's loss?**
+
+The smallest fleet that plays it unthinned has 75 machines of 8 cores: a checker, 12 store nodes, 6 coordinators, and 56 for 2,000 hosts. All runs have TLS and default settings.
+
+```sh
+backtrail-lab machine … --stores 12 --coordinators 6 --hosts 2000 --phases 10,5,150
+backtrail-lab machine … --stores 12 --coordinators 6 --hosts 2000 --phases 5,10,60 --fault zone --giant-spans 0
+```
+
+The stages are the coordinators' own histogram, `stage_seconds`, so their quantiles are interpolated within its buckets. The machines' time is from `/proc`, read each second.
+
+## An earlier question: is the wait the limit?
+
+On twelve cores with capped links, the 5.4 s wait for a first export made 0.7.0's controls act too late. So 0.7.0 ran a zone's loss at full size three times, thinned, on 59 machines that mostly lost 10 to 50% of their CPU time. No run reached the lab's check of answers.
+
+| | Default | No wait | No wait, and notes |
+| --- | --- | --- | --- |
+| Whole in 10 s | 5% | 23% | 46% |
+| Stored a second by six coordinators; then by four | 48,000; 32,000 | 51,000; 40,000 | 67,000; 23,000 |
+| A coordinator's MB/s outward, before the loss | 155 to 194 | 142 to 232 | 91 to 99 |
+
+The wait was not the only limit. Notes halved the bytes, and stopped helping at the loss, since holds and inherited traces went to every host. That led to [one rule for admission](one-rule-for-admission.md), and to notes for every trace.
+
+## The first table: the healthy storm
+
+Commit cb2b84e2 with the histogram added, one run of 150 s. **It failed its gate:** 95.4% of 11.3 million traces were whole in 10 s, and 44.9% were `complete`. The lab read back 0.7% of them, and found no false `complete` and 66,006 untrue gaps.
+
+**The limit is 5.6 s for a trace.** The wait for a first export is 5.4 s from the request's end, and the pull and the first roll call fit inside it. A closing round and a commit must follow it. At the fleet's round trip of 2 ms those are three round trips and a sync, or under 20 ms.
+A usual request ends up to 0.2 s after its trigger. With no wait, the limit would be about 50 ms: a walk of some six round trips, a roll call and a commit.
+
+| Stage of a trace, s | Limit | Half | 90% | 99% | 99.9% | The six coordinators' 99% |
+| --- | --- | --- | --- | --- | --- | --- |
+| From the trigger to its turn | 0.001 | 0.05 | 0.11 | 0.19 | 0.30 | 0.18 to 0.20 |
+| To the last change of its facts | 0.012 | 0.02 | 0.26 | 1.40 | 3.56 | 1.38 to 1.41 |
+| Roll calls and the wait | 5.6 | 6.20 | 6.83 | 7.76 | 9.48 | 7.34 to 8.54 |
+| The commit | 0.006 | 0.21 | 0.37 | 0.80 | 1.56 | 0.52 to 1.05 |
+| **To a reader, by the lab's polls** | **5.6** | **6.82** | | **8.94** | Slowest 25.9 | |
+
+The typical trace takes 1.2 times the limit. Its 1.2 s over the limit are batching (100 ms frames, 200 ms rounds, the store's beat) and waiting for late hosts. The long tail, from 90% to the last, is 18 s.
+
+| Machines, in seconds 25 to 160 | Computing: half; 90%; most | Of that, the product, in cores | Stolen: half; 90%; most | Idle | Sending, MB/s | Disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| 56 for hosts | 66; 71; 82% | 1.9, and the lab's player 2.2 | 5; 23; 31% | 27% | 14 | None |
+| 6 coordinators | 61; 65; 65% | 3.3: parts 1.5, packing and deciding 1.2, links 0.5 | 1; 2; 2% | 41% | 201, of about 415 | None |
+| 12 store nodes | 28; 33; 34% | 1.3, with 0.8 for readers | 8; 14; 15% | 63% | 81 | 125 MB/s, 34% busy |
+
+The tunnel took 0.3 to 0.7 of a core on each machine. Collection took 33.9 cores, against a floor of 5.5 (73 µs a trace) and a target of 14.
+
+**Why the last were last: a few hosts, on machines that lost a quarter of their time.** The six hosts that the sampled gaps named were on machines with 14 to 31% stolen, and four of them have ten times the usual traffic.
+In the next run such agents ran for 0.45 of each second and waited for a core for 0.4 more. Their answers to roll calls then queued behind their pieces, by seconds. Every trace needs every host's answer, so each of those hosts cost all traces their `complete`, and not only its own.
+Up to 5,000 traces a second were reopened on each coordinator, and up to 7,000 read back. Near the end one host ran short of pins, and every coordinator cut its share of slow traces to 1/64: 395,000 triggers were refused with no bottleneck.
+
+So the machines mostly waited, for one another. The cures are in how they coordinate:
+
+- A host that is four rounds behind now answers before it sends pieces.
+- A few crowded hosts no longer cut the tier's share.
+
+## The first table: a zone's loss
+
+Two coordinators and four store nodes are killed 20 s into a storm of 60 s. One run each, on the same machines. **Both builds collapsed.**
+
+| | cb2b84e2 | 0.7.0 |
+| --- | --- | --- |
+| Whole in 10 s: all; errors | 44%; 65% | 8%; 25% |
+| Triggers refused: slow; error | 2,494,000; 221,000 | 2,131,000; 22,000 |
+| Stolen, at most: a coordinator; a machine of hosts | 5%; 36% | 38%; 49% |
+
+0.7.0 had the worse machines, so the two do not compare. Its run also had 25 requests that were neither stored nor refused.
+
+| Stage, s, from 5 s after the loss | Half | 90% | 99% |
+| --- | --- | --- | --- |
+| To its turn | 0.17 | 3.08 | 15.8 |
+| To the last change | 0.02 | 0.20 | 2.11 |
+| Roll calls and the wait | 7.01 | 9.61 | 18.7 |
+| The commit | 0.63 | 1.31 | 2.84 |
+
+The survivors computed for 79% of the time and sent 230 MB/s, yet stored 9,000 traces a second each, where they had stored 12,500. [A failover at full size](a-failover-at-full-size.md) has the cause.

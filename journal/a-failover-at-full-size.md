@@ -1,0 +1,45 @@
+# A failover at full size
+
+## The problem
+
+`pressure-zone` passed on one machine, and [the same fault at full size](where-the-time-goes.md#the-first-table-a-zones-loss) left 44% of the traces whole. This is one survivor, second by second:
+
+| Second | Stored | Holds | Roll calls | MB/s for agents | Round trip, ms | Window on pulls | Reopened |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 12,600 | 0 | 11,900 | 109 | 115 | Open | 900 |
+| 1 | 10,500 | 41,200 | 18,000 | 444 | 499 | 15,495 | 300 |
+| 2 | 1,400 | 55,800 | 20,300 | 382 | 1,350 | 4,817 | 100 |
+| 3 | 400 | 20,900 | 50 | 198 | 2,050 | 2,681 | 100 |
+| 6 | 2,300 | 14,500 | 140 | 236 | 1,017 | 188 | 10,800 |
+| 8 | 400 | 5,100 | 470 | 60 | 677 | 158 | 13,700 |
+
+Each heir got 39,000 traces at once. All were older than 350 ms, so each that had to wait was held at once, for 8 kB. That filled the link. Packs and closing rounds then waited behind holds, the window closed, and every fresh trace needed a hold too.
+
+**My wrong guess** had been that the one rule made [pacing](pacing-a-failover.md) needless. I deleted it when 60 hosts showed only 4% of holds. At 60 hosts a hold costs a thirtieth of a trace, and at 2,000 it costs half of one. The simulator's test of holds had said so, and I had made it a known issue.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| 0.7.0's pacing: slow traces wait beside the queue, and errors join it with no hold | Its run at full size collapsed the same way, with 29,000 holds in the first second. Half of the storm is errors, and fresh traces wait behind them. |
+| Agents put off their offers until the trace is due | An heir with time to spare could not pull sooner, and a host that died meanwhile would take its spans with it. |
+| **Both classes wait beside the queue until they are due, and begin sooner only while no queue shows** | Kept. Errors go first. They begin at the rate that is being pulled, so that rate grows until round trips rise. |
+
+An agent says that a trace is pinned if its coordinator had called the roll and went away at least 1.7 s after the trigger. Younger traces move at once, as before.
+While inherited traces wait, the heir says that it has no room. A trace's eleven other hosts then put off their own offers, which would have been 300,000.
+
+## What each step gained
+
+The simulator's failover, with two of six coordinators lost:
+
+| Step | Held after a loss of power, with a third to spare (12 runs) | Late of 2,480, with nothing to spare (8 seeds; 496 are allowed) |
+| --- | --- | --- |
+| Before | Up to 4% | All under 496 |
+| Inherited traces wait | 0.3 to 1.2% | 222 to 371, and 682 on one seed |
+| An heir gives no traces to a peer | Not run | 222 to 358, and 565 |
+| Instead, bystanders wait if any coordinator has no room | Not run | 222 to 371, and 652 |
+| Both | Under 1.5% | 222 to 358, and 456 |
+
+On that seed one survivor had lately wanted no traces. When it wanted them again, its three peers all moved theirs to it, and bystanders offered it traces whose origins' offers had spilled elsewhere.
+
+The price is that a busy heir leaves a dead coordinator's errors on their hosts alone until 5.4 s after their triggers.
