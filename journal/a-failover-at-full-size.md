@@ -37,9 +37,9 @@ The simulator's failover, with two of six coordinators lost:
 | Before | Up to 4% | All under 496 |
 | Inherited traces wait | 0.3 to 1.2% | 222 to 371, and 682 on one seed |
 | An heir gives no traces to a peer | Not run | 222 to 358, and 565 |
-| Instead, bystanders wait if any coordinator has no room | Not run | 222 to 371, and 652 |
-| Both | Under 1.5% | 222 to 358, and 456 |
+| Also, bystanders wait if any coordinator has no room (dropped) | Under 1.5% | 222 to 358, and 456 with 4 errors |
+| Instead, errors are due a second earlier | Under 1.5% | All under 496, with no error |
 
-On that seed one survivor had lately wanted no traces. When it wanted them again, its three peers all moved theirs to it, and bystanders offered it traces whose origins' offers had spilled elsewhere.
+On that seed one survivor had lately wanted no traces. When it wanted them again, its three peers all moved theirs to it. Its late errors had been begun 5.4 s after their triggers, and took 5 s more on a full link.
 
-The price is that a busy heir leaves a dead coordinator's errors on their hosts alone until 5.4 s after their triggers.
+The price is that a busy heir leaves a dead coordinator's errors on their hosts alone until 4.4 s after their triggers.

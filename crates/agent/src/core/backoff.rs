@@ -47,19 +47,13 @@ impl Link {
 }
 
 impl Links {
-    /// The earliest time at which the pin may be offered to `owner`. Its origin's offer may have spilled to any coordinator.
-    pub(super) fn backoff_until_ms(
-        &self,
-        owner: usize,
-        pin: &Pin,
-        was_called: impl FnOnce() -> bool,
-        now_ms: u64,
-    ) -> Option<u64> {
+    /// The earliest time at which the pin may be offered to `owner`, which is overloaded.
+    pub(super) fn backoff_until_ms(&self, owner: usize, pin: &Pin, was_called: bool) -> Option<u64> {
         let is_bystander = pin.pending.is_empty() && !pin.late.is_origin;
-        let may_be_queued = || self.iter().any(|link| link.is_live() && link.is_overloaded(now_ms));
-        let orphaned_ms = pin.asked.and_then(|asked| asked.orphaned_ms).filter(|_| is_bystander && may_be_queued());
-        let stays_ms = self[owner].is_overloaded(now_ms).then(|| self.stays_until_ms(owner, pin, was_called()));
-        orphaned_ms.map(|since_ms| wait_ends_ms(pin, since_ms, ORPHAN_MS)).max(stays_ms.flatten())
+        let orphaned_ms = pin.asked.and_then(|asked| asked.orphaned_ms).filter(|_| is_bystander);
+        orphaned_ms
+            .map(|since_ms| wait_ends_ms(pin, since_ms, ORPHAN_MS))
+            .max(self.stays_until_ms(owner, pin, was_called))
     }
 
     /// Whether a silent coordinator is likely to wake and collect a trace that has moved, in a tier that has no time for that.

@@ -166,8 +166,9 @@ impl Agent {
             return self.links.starting_until_ms(now_ms);
         };
         let pin = self.pins.get(hash)?;
-        let backoff_ms = self.links.backoff_until_ms(owner, pin, || self.was_called(hash), now_ms);
-        let until_ms = backoff_ms.max(self.handover_ms(hash, pin, owner));
+        let backoff = || self.links.backoff_until_ms(owner, pin, self.was_called(hash));
+        let until_ms =
+            self.links[owner].is_overloaded(now_ms).then(backoff).flatten().max(self.handover_ms(hash, pin, owner));
         if Some(now_ms) < until_ms {
             return until_ms;
         }

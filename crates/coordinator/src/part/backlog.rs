@@ -168,8 +168,11 @@ impl Backlog {
         }
     }
 
-    pub(super) fn queue_inherited_before(&mut self, fired_at: Instant) {
-        self.inherited.overdue(Rank::Manual, LONG_AGO..fired_at).into_iter().for_each(|seat| self.join_queue(seat));
+    /// The `slow` traces, and the `errors`, that were triggered before these times.
+    pub(super) fn queue_inherited_before(&mut self, slow: Instant, errors: Instant) {
+        let mut due = self.inherited.overdue(Rank::Manual, LONG_AGO..errors);
+        due.retain(|&seat| self[seat].place.rank() >= Rank::Error || self[seat].place.since < slow);
+        due.into_iter().for_each(|seat| self.join_queue(seat));
     }
 
     /// Returns whether there was one.

@@ -7,6 +7,8 @@
 use super::Turn;
 use crate::time::{LAST_CALL, Micros, NEVER};
 
+/// An error joins this much sooner, which leaves its walk time on a link that is full.
+const ERRORS_AHEAD: Micros = Micros(1_000_000);
 /// Time to spare can be saved up for this long, which is more than lies between two turns.
 const SAVED_FOR: Micros = Micros(50_000);
 
@@ -16,7 +18,8 @@ impl Turn<'_> {
         let wait = (Micros::from(self.shared.settings.export_delay) * 9 / 10).min(LAST_CALL);
         let is_nearly_full = self.backlog.len() > self.most_held() / 4 * 3
             || self.table.len() + self.backlog.len() > self.most_traces() / 4 * 3;
-        self.backlog.queue_inherited_before(if is_nearly_full { NEVER } else { self.shared.now - wait });
+        let due_before = if is_nearly_full { NEVER } else { self.shared.now - wait };
+        self.backlog.queue_inherited_before(due_before, due_before + ERRORS_AHEAD);
     }
 
     /// Call it while no other trace waits. Returns whether one has joined.
