@@ -298,7 +298,7 @@ impl Capacity {
         if now - self.crawled_at < PROBED_FOR {
             shares.wanted = shares.wanted.min(Share::of(LEAST_SHARE));
         }
-        if now - self.measured_at < NO_ROOM_FOR || load.inherited > 0 {
+        if now - self.measured_at < NO_ROOM_FOR || load.inherited > 0 || now - self.crawled_at < 2 * PROBED_FOR {
             shares.wanted = shares.wanted.min(Share::NEARLY_ALL);
         }
         let is_news = shares.differs_noticeably_from(told);

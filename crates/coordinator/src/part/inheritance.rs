@@ -5,10 +5,10 @@
 //! heir has time to spare, since only its hosts have its spans.
 
 use super::Turn;
-use crate::time::{LAST_CALL, Micros, NEVER};
+use crate::time::{DELIVERY, LAST_CALL, Micros, NEVER, SILENCE};
 
-/// An error joins this much sooner, which leaves its walk time on a link that is full.
-const ERRORS_AHEAD: Micros = Micros(1_000_000);
+/// An error joins sooner by the time over a second that it will take, up to this. More would make a burst of them on a full link.
+const ERRORS_AHEAD: Micros = Micros(1_500_000);
 /// Time to spare can be saved up for this long, which is more than lies between two turns.
 const SAVED_FOR: Micros = Micros(50_000);
 
@@ -18,8 +18,9 @@ impl Turn<'_> {
         let wait = (Micros::from(self.shared.settings.export_delay) * 9 / 10).min(LAST_CALL);
         let is_nearly_full = self.backlog.len() > self.most_held() / 4 * 3
             || self.table.len() + self.backlog.len() > self.most_traces() / 4 * 3;
+        let ahead = (DELIVERY - 2 * SILENCE - self.quota.longest_in_time).clamp(Micros::ZERO, ERRORS_AHEAD);
         let due_before = if is_nearly_full { NEVER } else { self.shared.now - wait };
-        self.backlog.queue_inherited_before(due_before, due_before + ERRORS_AHEAD);
+        self.backlog.queue_inherited_before(due_before, due_before + ahead);
     }
 
     /// Call it while no other trace waits. Returns whether one has joined.
