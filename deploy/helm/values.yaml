@@ -25,6 +25,8 @@ agent:
   # It overrides `pool-size` in agent.toml, and sizes the pod's memory. With none, that memory is for 360.
   poolMiB: null
   cpu: 100m
+  # Gives spans the names of their pod, namespace and workload. Agents then have the right to watch all pods.
+  podNames: true
   nodeSelector: {kubernetes.io/os: linux}
 
 coordinator:

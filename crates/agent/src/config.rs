@@ -51,6 +51,9 @@ pub struct Config {
 
     #[command(flatten)]
     pub otlp: backtrail_otlp::Config,
+
+    #[command(flatten)]
+    pub kubernetes: crate::shell::pods::Config,
 }
 
 fn pool_size(text: &str) -> Result<u64, String> {

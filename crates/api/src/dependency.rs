@@ -13,7 +13,7 @@ use crate::reader::Opened;
 
 const KIND_PRODUCER: u64 = 4;
 /// A larger trace is not read for it.
-const MOST_SPANS: u64 = 10_000;
+pub(crate) const MOST_SPANS: u64 = 10_000;
 /// Each list has OpenTelemetry's present key, and then the older ones.
 const SYSTEM_KEYS: [&str; 3] = ["db.system.name", "db.system", "messaging.system"];
 const NAME_KEYS: [&str; 3] = ["db.namespace", "db.name", "messaging.destination.name"];

@@ -75,15 +75,18 @@ struct ShownCause {
     timed_out: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     dependency: Option<Text>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pod: Option<crate::pod::Pod>,
 }
 
 impl ShownCause {
-    fn of(Opened { evidence, dependency, .. }: &Opened) -> Self {
+    fn of(Opened { evidence, dependency, pod, .. }: &Opened) -> Self {
         let cause = Outline::cause(&evidence.headline, &evidence.triggers, &evidence.gaps);
         let rule = TriggerNote::main(&evidence.triggers, &evidence.gaps).map(|trigger| trigger.cause.rule.clone());
         Self {
             timed_out: cause.is_timeout(),
             dependency: dependency.clone(),
+            pod: pod.clone(),
             basis: cause.basis,
             site: cause.site.into(),
             error: cause.error,

@@ -21,6 +21,7 @@ mod moved;
 mod old_names;
 mod otlp;
 mod params;
+mod pod;
 mod rates;
 mod reader;
 mod rules;

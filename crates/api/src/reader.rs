@@ -86,6 +86,8 @@ pub(crate) struct Opened {
     pub dependency: Option<Text>,
     /// Set in a revision that was [chosen](Reader::choose), unless its trace is kept.
     pub expires_unix_us: Option<u64>,
+    /// Where its cause ran, once [looked up](Self::with_pod).
+    pub pod: Option<crate::pod::Pod>,
     /// They end with this revision's seal, and its rulings up to this revision. A [draft](crate::drafts) has none.
     pub revisions: Vec<Revision>,
     /// A large seal is loaded again when its turn comes, so that an answer that waits for memory holds little.
@@ -275,6 +277,7 @@ impl Reader {
             may_have_reused_number: false,
             dependency: None,
             expires_unix_us: None,
+            pod: None,
             evidence,
             outline,
             revisions: all,
@@ -296,6 +299,7 @@ impl Reader {
             may_have_reused_number: false,
             dependency: None,
             expires_unix_us: None,
+            pod: None,
             outline: Outline::of(&evidence.headline, &evidence.triggers, &evidence.gaps),
             evidence,
             revisions: Vec::new(),

@@ -77,9 +77,18 @@ async fn open(api: &Api, id: &str, mut params: Params) -> Result<(Opened, Window
         && !matches!(wanted, Some(Wanted::Number(_)))
         && let Some(draft) = api.draft(id.parse()?).await?
     {
-        return Ok((draft.with_dependency().await, window));
+        return Ok((draft.with_dependency().await.with_pod().await, window));
     }
-    Ok((api.reader().find(id.parse()?, wanted.unwrap_or(Wanted::Number(1))).await?.with_dependency().await, window))
+    Ok((
+        api.reader()
+            .find(id.parse()?, wanted.unwrap_or(Wanted::Number(1)))
+            .await?
+            .with_dependency()
+            .await
+            .with_pod()
+            .await,
+        window,
+    ))
 }
 
 /// The revision's head, with the output of `inner` in the array `key`.

@@ -3,10 +3,19 @@
 use crate::Source;
 use crate::attribute::{self, field};
 use crate::identity::REDACTED;
-use crate::proto::repeated;
+use crate::proto::{Fields, Value, repeated, write_field};
 
 /// A resource with one of these has a container's name as its `host.name`.
-const CONTAINER_KEYS: [&str; 3] = ["container.id", "k8s.pod.name", "k8s.pod.uid"];
+const CONTAINER_KEYS: [&str; 3] = ["container.id", POD_KEY, "k8s.pod.uid"];
+pub const POD_KEY: &str = "k8s.pod.name";
+pub const NAMESPACE_KEY: &str = "k8s.namespace.name";
+/// The kinds of Kubernetes object that run pods, each with the key for its name.
+pub const WORKLOADS: [(&str, &str); 4] = [
+    ("Deployment", "k8s.deployment.name"),
+    ("StatefulSet", "k8s.statefulset.name"),
+    ("DaemonSet", "k8s.daemonset.name"),
+    ("Job", "k8s.job.name"),
+];
 const NODE_KEY: &str = "k8s.node.name";
 /// A resource with one of these is a browser's or a phone's.
 const DEVICE_KEYS: [&str; 5] =
@@ -16,9 +25,33 @@ const LANGUAGE_KEY: &str = "telemetry.sdk.language";
 pub const THIS_MACHINE: &str = "localhost";
 
 impl Source {
-    fn text(&self, key: &str) -> Option<&str> {
+    /// The value of one of the resource's attributes.
+    pub fn text(&self, key: &str) -> Option<&str> {
         let value = attribute::find(&self.resource, field::RESOURCE_ATTRIBUTES, key)?;
         str::from_utf8(repeated(value, field::STRING).last()?).ok()
+    }
+
+    /// Gives the resource an attribute, unless it has that key.
+    pub fn add_text(&mut self, key: &str, text: &str) {
+        let key = Value::Bytes(key.as_bytes());
+        let has_key =
+            |field| matches!(field, (1, Value::Bytes(pair)) if Fields::new(pair).any(|part| part == (1, key)));
+        let mut fields = Fields::new(&self.resource);
+        if fields.any(has_key) {
+            return;
+        }
+        // After the last well-formed field, where a reader still reaches it.
+        let end = self.resource.len() - fields.rest().len();
+        let (mut value, mut pair, mut attribute) = (Vec::new(), Vec::new(), Vec::new());
+        write_field(&mut value, 1, Value::Bytes(text.as_bytes()));
+        write_field(&mut pair, 1, key);
+        write_field(&mut pair, 2, Value::Bytes(&value));
+        write_field(&mut attribute, 1, Value::Bytes(&pair));
+        self.resource.splice(end..end, attribute);
+    }
+
+    pub fn workload(&self) -> Option<&str> {
+        WORKLOADS.iter().find_map(|(_, key)| self.text(key))
     }
 
     /// The machine that the resource names, unless that is [`Self::host`].

@@ -1,5 +1,6 @@
 //! One export request to batches of records, handed to the agent one at a time.
 
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use backtrail_model::origin::THIS_MACHINE;
@@ -15,7 +16,7 @@ use crate::exporter::Exporter;
 use crate::failure::Failure;
 use crate::resends::Resends;
 use crate::span::{self, Appended, Rejection};
-use crate::{Batch, Rejected};
+use crate::{Batch, Pods, Rejected};
 
 /// A batch is made from this much input, so it stays in the cache and the agent's other work waits for little.
 const BATCH_INPUT: usize = 128 << 10;
@@ -43,6 +44,7 @@ pub struct Outlet {
     batches: mpsc::Sender<Batch>,
     stock_delay_ms: u32,
     resends: Mutex<Resends>,
+    pods: Arc<Pods>,
 }
 
 /// What one batch of input gave, beside its records.
@@ -138,8 +140,8 @@ pub fn first_source(resource_spans: &[u8]) -> Option<Source> {
 }
 
 impl Outlet {
-    pub fn new(batches: mpsc::Sender<Batch>, stock_delay_ms: u32) -> Self {
-        Self { batches, stock_delay_ms, resends: Mutex::default() }
+    pub fn new(batches: mpsc::Sender<Batch>, stock_delay_ms: u32, pods: Arc<Pods>) -> Self {
+        Self { batches, stock_delay_ms, resends: Mutex::default(), pods }
     }
 
     /// Returns once the agent has taken every span. After a failure, it may have taken some.
@@ -147,6 +149,7 @@ impl Outlet {
         &self,
         request: &[u8],
         exporter: Exporter,
+        peer: IpAddr,
         sender: Option<u64>,
         tally: &mut Tally,
     ) -> Result<(), Failure> {
@@ -174,6 +177,7 @@ impl Outlet {
                 }
                 let is_too_large = resource.len + scope.len > MAX_SOURCE_LEN;
                 let mut source = if is_too_large { service_alone(&resource) } else { source(&resource, &scope) };
+                self.pods.name(&mut source, exporter, Some(peer));
                 if source.bare_host_name().is_some_and(|name| exporter.is_local(name)) {
                     source.host = THIS_MACHINE.into();
                 }

@@ -39,7 +39,7 @@ impl Exporter {
 }
 
 /// Docker's 12 hexadecimal digits, or a name that Kubernetes has ended with five random letters.
-fn is_generated_for_a_container(name: &str) -> bool {
+pub fn is_generated_for_a_container(name: &str) -> bool {
     match name.rsplit_once('-') {
         Some((_, end)) => {
             end.len() == 5 && end.bytes().all(|it| POD_LETTERS.contains(&it)) && end.parse::<u32>().is_err()

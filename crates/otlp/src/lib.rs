@@ -13,6 +13,7 @@ mod export;
 mod exporter;
 mod failure;
 mod json;
+mod pods;
 mod quota;
 mod rejected;
 mod reply;
@@ -33,6 +34,7 @@ use backtrail_model::trail::TrailKey;
 use backtrail_model::{Crumb, Source};
 use backtrail_node::{TokenFile, parse};
 pub use early::note_writer;
+pub use pods::{Pod, Pods};
 pub use rejected::Rejected;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -122,6 +124,7 @@ pub struct Intake {
     stock_delay_ms: u32,
     tokens: Option<TokenFile>,
     counters: Arc<Counters>,
+    pods: Arc<Pods>,
 }
 
 impl Intake {
@@ -145,7 +148,11 @@ impl Intake {
         let grpc = bind(config.otlp_grpc, "--otlp-grpc").await?;
         let http = bind(config.otlp_http, "--otlp-http").await?;
         let stock_delay_ms = (config.otlp_export_delay + EXPORT_MARGIN).as_millis().try_into().unwrap_or(u32::MAX);
-        Ok(Self { grpc, http, stock_delay_ms, tokens, counters: Arc::default() })
+        Ok(Self { grpc, http, stock_delay_ms, tokens, counters: Arc::default(), pods: Arc::default() })
+    }
+
+    pub fn with_pods(self, pods: Arc<Pods>) -> Self {
+        Self { pods, ..self }
     }
 
     pub fn grpc_address(&self) -> std::io::Result<SocketAddr> {
@@ -169,7 +176,7 @@ impl Intake {
         batches: mpsc::Sender<Batch>,
         shutdown: CancellationToken,
     ) {
-        let outlet = export::Outlet::new(batches, self.stock_delay_ms);
+        let outlet = export::Outlet::new(batches, self.stock_delay_ms, self.pods);
         let server = server::Server::new(crumb, key, rings, self.tokens, outlet, self.counters);
         tokio::join!(server.accept(self.grpc, &shutdown), server.accept(self.http, &shutdown));
     }

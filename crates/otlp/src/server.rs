@@ -173,7 +173,7 @@ impl Server {
             (HTTP_PATH, &Method::POST, Some(encoding @ (Encoding::Protobuf | Encoding::Json)))
             | (GRPC_PATH, &Method::POST, Some(encoding @ Encoding::Grpc)) => {
                 let mut tally = Tally::default();
-                let result = self.export(&head, &mut body, encoding, &mut tally).await;
+                let result = self.export(&head, &mut body, encoding, peer, &mut tally).await;
                 self.counters.accepted_spans.fetch_add(tally.accepted, Relaxed);
                 self.counters.rejected_spans.fetch_add(tally.rejected, Relaxed);
                 if let Some(rejection) = tally.first_rejection {
@@ -201,11 +201,12 @@ impl Server {
         head: &Parts,
         body: &mut Incoming,
         encoding: Encoding,
+        peer: IpAddr,
         tally: &mut Tally,
     ) -> Result<(), Failure> {
         let (held, start) = self.read(head, body, encoding).await?;
         let exporter = Exporter::of(head.headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default());
-        self.outlet.export(&held.bytes[start..], exporter, sender_of(head), tally).await
+        self.outlet.export(&held.bytes[start..], exporter, peer, sender_of(head), tally).await
     }
 
     /// Such requests are read one at a time, so that strangers leave most of the budget to others.

@@ -45,6 +45,9 @@ spec:
             {{- with .Values.agent.poolMiB }}
             - --pool-size={{ int . }}MiB
             {{- end }}
+            {{- if .Values.agent.podNames }}
+            - --kubernetes-node=$(BACKTRAIL_NAME)
+            {{- end }}
             - --http=[::]:7410
             - --otlp-grpc=[::]:4317
             - --otlp-http=[::]:4318
@@ -98,6 +101,19 @@ kind: ClusterRoleBinding
 metadata: {name: backtrail-agent}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: backtrail-agent}
 subjects: [{kind: ServiceAccount, name: agent, namespace: {{ .Release.Namespace | quote }} }]
+{{- if .Values.agent.podNames }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: backtrail-pod-names}
+rules: [{apiGroups: [""], resources: [pods], verbs: [watch]}]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: backtrail-pod-names}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: backtrail-pod-names}
+subjects: [{kind: ServiceAccount, name: agent, namespace: {{ .Release.Namespace | quote }} }]
+{{- end }}
 ---
 # Leads each pod to the agent on its own node, and is not reachable from outside the cluster.
 apiVersion: v1

@@ -8,8 +8,8 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use backtrail_model::proto::{Fields, Value, write_field};
 use backtrail_model::{ClusterKey, Source, Text};
+use backtrail_otlp::Pods;
 use backtrail_rules::{Redactor, Rules};
 use backtrail_wire::link::UNNAMED_EXPORTERS;
 
@@ -73,6 +73,7 @@ pub struct Sources {
     retry_ms: u64,
     pub unsaved: Vec<u32>,
     pub redactor: Redactor,
+    pods: Arc<Pods>,
 }
 
 /// More than the length of the source's journal entry, and enough that a full table uses under half of the numbers.
@@ -95,6 +96,7 @@ impl Sources {
             retry_ms: 0,
             unsaved: Vec::new(),
             redactor: Redactor::default(),
+            pods: Arc::default(),
         }
     }
 
@@ -236,6 +238,11 @@ impl Sources {
 }
 
 impl Agent {
+    /// The table by which a process's sources get their pod's names.
+    pub fn pods(&self) -> Arc<Pods> {
+        self.sources.pods.clone()
+    }
+
     pub fn set_rules(&mut self, rules: Rules) {
         self.lost_waiting_ms = self.waiting_since_ms();
         self.judge.set_rules(rules.with_key(self.settings.key));
@@ -272,7 +279,10 @@ impl Agent {
         let mut numbers = process.and_then(|process| self.sources.translations.remove(&process)).unwrap_or_default();
         numbers.resize(numbers.len().max(sources.len()), None);
         for (number, source) in numbers.iter_mut().zip(sources).filter(|(number, _)| number.is_none()) {
-            *number = self.intern(process, source);
+            // The OTLP ports have named their sources' pods.
+            let mut source = Cow::Borrowed(source);
+            process.inspect(|_| self.sources.pods.name_local(source.to_mut()));
+            *number = self.intern(process, &source);
         }
         numbers
     }
@@ -396,19 +406,6 @@ impl Feed {
 
 /// The source as it leaves the host: with the host's name, and with `host.name` in its resource if that has none.
 pub fn with_host(mut source: Source, host: &Text) -> Source {
-    const KEY: Value<'_> = Value::Bytes(b"host.name");
-    let names_host = |field| matches!(field, (1, Value::Bytes(pair)) if Fields::new(pair).any(|part| part == (1, KEY)));
-    if !Fields::new(&source.resource).any(names_host) {
-        let (mut value, mut pair, mut attribute) = (Vec::new(), Vec::new(), Vec::new());
-        write_field(&mut value, 1, Value::Bytes(host.as_bytes()));
-        write_field(&mut pair, 1, KEY);
-        write_field(&mut pair, 2, Value::Bytes(&value));
-        write_field(&mut attribute, 1, Value::Bytes(&pair));
-        // After the last well-formed field, where a reader still reaches it.
-        let mut fields = Fields::new(&source.resource);
-        fields.by_ref().for_each(drop);
-        let end = source.resource.len() - fields.rest().len();
-        source.resource.splice(end..end, attribute);
-    }
+    source.add_text("host.name", host);
     Source { host: host.clone(), ..source }
 }

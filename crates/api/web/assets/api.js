@@ -5,6 +5,7 @@ import { setNow } from "./now.js";
 /** @typedef {{service: string, operation: string, host: string | null, span_id: string | null}} Site */
 /** @typedef {Site & {basis: "failure" | "missing" | "wait" | "trigger", error: string, rule: string,
  *   approximate?: boolean, dependency?: string,
+ *   pod?: {name: string, namespace: string | null, workload: string | null},
  *   timed_out?: boolean}} Cause */
 /**
  * @typedef {{host: string | null, reason: string, cause?: string, detail: string, parent_span_id: string | null,

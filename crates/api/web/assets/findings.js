@@ -58,6 +58,9 @@ export function findings(trace, tree, select) {
     jump(`${site.service} ${site.operation}`.trim(), node),
     site.host && ` on ${site.host}`,
   ];
+  const { pod } = cause;
+  const owner = pod?.workload ? ` of ${pod.workload}` : "";
+  const inPod = pod && `, in pod ${pod.namespace ? `${pod.namespace}/` : ""}${pod.name}${owner}`;
 
   const gaps = trace.gaps.map((gap, place) => ({ gap, node: tree.spanCount + place }));
   // Hosts that are only in doubt are counted beside those that are known to be missing, and named otherwise.
@@ -88,6 +91,7 @@ export function findings(trace, tree, select) {
         trace.class === "undecided" ? "undecided" : "error",
         "Cause",
         ...where(cause, causeNode(trace, tree)),
+        inPod,
         h("small", {}, symptom(cause)),
       ),
     wait &&

@@ -165,6 +165,22 @@ pub struct Cause {
     dependency: Option<String>,
     /// Given for a kind, whose other traces may have waited for others.
     example_dependency: Option<String>,
+    pub pod: Option<Pod>,
+}
+
+#[derive(Deserialize)]
+pub struct Pod {
+    name: String,
+    namespace: Option<String>,
+    workload: Option<String>,
+}
+
+impl Pod {
+    pub fn describe(&self) -> String {
+        let namespace = self.namespace.as_ref().map(|namespace| format!("{namespace}/")).unwrap_or_default();
+        let workload = self.workload.as_ref().map(|workload| format!(" of {workload}")).unwrap_or_default();
+        format!(", in pod {namespace}{}{workload}", self.name)
+    }
 }
 
 impl Cause {

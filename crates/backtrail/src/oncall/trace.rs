@@ -309,7 +309,8 @@ fn introduce(heading: &Heading, gaps: &[Gap]) -> String {
         lines.push(format!("It answered after {response}, and its work went on"));
     }
     let host = summary.cause.host.as_ref().map(|host| format!(", on {host}")).unwrap_or_default();
-    lines.push(format!("Cause: {}{host}", summary.cause.describe()));
+    let pod = summary.cause.pod.as_ref().map(|pod| pod.describe()).unwrap_or_default();
+    lines.push(format!("Cause: {}{host}{pod}", summary.cause.describe()));
     if let Some(Wait { service, operation, duration_ns, least_ns }) = &summary.longest_wait {
         let least = least_ns.map(|least_ns| format!("{} to ", text::duration(least_ns))).unwrap_or_default();
         lines.push(format!("Longest wait: {least}{} in {service} {operation}", text::duration(*duration_ns)));
