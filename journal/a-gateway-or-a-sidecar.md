@@ -63,7 +63,7 @@ Such a failure fires `failed` as undecided, and is not counted. A browser's or a
 | **Hold them until the service has exported the parent of one** | Chosen. An application pays for one export delay after each start of its agent. |
 
 The span is judged as an inner one at once, and as a request only once it has proved to be an orphan. Its record keeps an inner span's flags, so a backend's span is the trace's title if there is one.
-A Zipkin client names no SDK, so a job of 30 s had 60 of its calls counted as requests, and a failure that it survived stored as an error. A job's calls share their missing parent and a gateway's requests do not, so siblings now count as likely calls. A lone call still passes for a request.
+A Zipkin client names no SDK, so a job of 30 s had 60 of its calls counted as requests, and a failure that it survived stored as an error. A job's calls share their missing parent and a gateway's requests do not, so siblings now count as likely calls. A lone call still passes for a request. Until its job ends it has the same bytes as a request to a gateway, whose failure must be stored in 10 s and so cannot wait for that.
 An older SDK whose first request outlasts 20 s gets its failed calls kept as undecided. Each stock span now pays a scan of its head, and a client span one of its fields. Neither was timed.
 
 **A parent that comes after the wait** stays open. At 20 s, a sidecar's call under a long request and a request to a proxy that is both sidecar and gateway are the same span with no parent. To wait for ever loses the second, and no wait covers every request.

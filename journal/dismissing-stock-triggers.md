@@ -46,6 +46,13 @@ Sparing `slow` was not measured by itself. It changes only the number of questio
 The first rest ended when the exports were due, 0.3 s before the last call, and applied only among 16 traces or more. `storm-mixed` then had 2.9 roll calls and 2.5 verdicts.
 A round that had not settled by the last call was called again, and the last call judged before its round. So a trace now rests until the last call if that is near, and is judged after that round.
 
+`storm-mixed` still took 2.54 roll calls. A log of each call's place in the code showed why: 60% of the traces had a second one at 0.2 s, before any export.
+The first roll call finds the plug-ins' hosts that lie behind a stock SDK. Those read their rings as it arrives, so their records are newer than the round.
+A trace now also rests if one of its visits has a parent that is not its caller's span, in a fleet with a stock SDK. That alone gave 1.93 roll calls, and 1.33 verdicts for 1.71.
+It costs those traces the draft that they had until their first export. Resting every trace of such a fleet was simpler, but would have cost the drafts of traces that never meet a stock SDK.
+
+`storm-stock` stored 1.93% at 24 hosts and 1.87% at 48, after 2.13% in an earlier run. Nothing was changed to lower that, so it has little room under its 2%. The slow threshold flags about 1.15%, and 3% of its requests enter at an inner operation, a quarter of them with a survived error. Those 0.75% cannot be dismissed, since their caller may have died.
+
 ## Wrong guesses
 
 - The first probes carried trace and span IDs. The manual promises that only hashes of an unflagged request leave its host, so they are 5-byte keyed hashes now, which are also shorter.

@@ -13,7 +13,7 @@ use super::collection::Collection;
 use super::decide::{Step, Timetable};
 use super::timer::Timer;
 use super::{Common, Next, Shared};
-use crate::fleet::{Host, Round};
+use crate::fleet::Host;
 use crate::stats::Skip;
 use crate::time::{DEADLINE, DELIVERY, Instant, LAST_CALL, LONG_AGO, Latest, Micros, millis};
 
@@ -80,7 +80,13 @@ impl Collection {
     /// Each export outdates the roll call and the verdict before it. So a trace that has had one since it was named only takes
     /// the others as they come, and gets one more roll call and verdict when all are due. Its draft goes stale meanwhile.
     pub(super) fn await_exports(&mut self, times: Timetable, common: &Common) -> Step {
-        if self.base.is_some() || self.evidence.is_over_limit || self.evidence.facts.loose().next().is_none() {
+        if self.base.is_some() || self.evidence.is_over_limit {
+            return Continue(());
+        }
+        let named = self.rolls.named.and_then(|number| common.rounds.get(number));
+        let is_outdated =
+            named.is_some_and(|it| self.dates.last_records.is_some_and(|(at, _)| at.instant() > it.asked_at));
+        if self.evidence.facts.loose().next().is_none() && !(is_outdated && self.expects_export(common)) {
             return Continue(());
         }
         if self.phase.last_call().is_some() {
@@ -92,12 +98,21 @@ impl Collection {
         let due_at = self.export_wait_ends(common).map_or(exported_at, |at| at.max(exported_at));
         // A round just before the last call would be followed by that call's own.
         let due = if due_at + MARGIN < last_call { Timer::Expiry.at(due_at) } else { Timer::LastCall.at(last_call) };
-        let named = self.rolls.named.and_then(|number| common.rounds.get(number));
-        let is_outdated = |round: &Round| self.dates.last_records.is_some_and(|(at, _)| at.instant() > round.asked_at);
-        match common.now < due.at && named.is_some_and(is_outdated) {
+        match common.now < due.at && is_outdated {
             true => Break(Next::Wait(due.min(self.ping_alarm().after(common.now)))),
             false => Continue(()),
         }
+    }
+
+    /// Whether some call has passed through a span that has yet to come. The roll call finds the visits below that span,
+    /// and their records can outdate it before any export does.
+    fn expects_export(&mut self, common: &Common) -> bool {
+        if common.fleet.export_delay() == Micros::ZERO || self.phase.last_call().is_some() {
+            return false;
+        }
+        self.read_pieces();
+        let mut begins = self.evidence.facts.visits.iter().filter_map(|visit| visit.begin);
+        begins.any(|it| it.call.is_some_and(|call| call.span != it.parent_span))
     }
 
     /// The last call waits for an export that is due just after it, and the deadline stays.

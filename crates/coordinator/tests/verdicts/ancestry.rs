@@ -5,7 +5,7 @@ use backtrail_wire::ancestry::{Finding, FromHost, Health, HeldTrigger, Position,
 use backtrail_wire::link::{OfferReason, ToCoordinator};
 use backtrail_wire::store::StoreReply;
 
-use crate::rig::{Rig, TRACE};
+use crate::rig::{Rig, TRACE, Via};
 
 const CALL: Step = Step { id: 1, parent: 2, marks: 0, ended: 0 };
 const ROOT: Step = Step { id: 2, parent: 0, marks: mark::REQUEST | mark::ANSWERED, ended: 0 };
@@ -187,5 +187,28 @@ fn a_stock_trace_gets_two_roll_calls_and_two_verdicts_however_many_exports_come(
         assert_eq!(Vec::from_iter(rig.revisions.iter().map(|(_, seal)| seal.headline.spans)), [12]);
         let stats = rig.core.stats();
         assert!(stats.rolled == 2 && stats.verdicts <= 2, "{delay_ms}, {answer_ms}: {stats:?}");
+    }
+}
+
+#[test]
+fn a_visit_below_a_span_that_has_yet_to_come_costs_no_further_roll_call() {
+    // With no such span the trace may be whole, and its draft is worth a roll call.
+    for (is_below_a_span, rolled) in [(true, 2), (false, 3)] {
+        let mut rig = Rig::on_defaults(4);
+        rig.describe(1, |info| info.export_delay_ms = 5_500);
+        rig.run(1_000);
+        let entry = rig.begin(0, 0, "");
+        let trail = rig.send_call(entry, 1, Via::Proxy);
+        let below = rig.begin(2, if is_below_a_span { 77 } else { entry }, &trail);
+        rig.end(&[entry], 0);
+        rig.fire(0, Class::Error);
+        rig.run(1_000);
+        rig.end(&[below], 0);
+        rig.run(1_000);
+        rig.loose_span(1, entry, 10);
+        rig.offer(1, OfferReason::Late);
+        rig.run(6_000);
+        assert_eq!(Vec::from_iter(rig.revisions.iter().map(|(_, seal)| seal.headline.spans)), [3]);
+        assert_eq!(rig.core.stats().rolled, rolled, "{is_below_a_span}");
     }
 }
