@@ -53,7 +53,7 @@ pub struct Config {
     pub otlp: backtrail_otlp::Config,
 
     #[command(flatten)]
-    pub kubernetes: crate::shell::pods::Config,
+    pub kubernetes: Box<crate::shell::pods::Config>,
 }
 
 fn pool_size(text: &str) -> Result<u64, String> {

@@ -123,7 +123,7 @@ fn apply(line: &[u8], pods: &Pods) -> Result<()> {
 }
 
 /// Runs for ever, unless no node is named.
-pub async fn follow(config: Config, pods: Arc<Pods>) {
+pub async fn follow(config: Box<Config>, pods: Arc<Pods>) {
     let Some(node) = &config.kubernetes_node else { return };
     let mut pause = Duration::ZERO;
     loop {
