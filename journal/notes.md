@@ -5,8 +5,7 @@
 [One roll call](one-roll-call.md) still costs hosts × traces. At 2,000 hosts that is 7.7 of a trace's 34 kB. In a full-size run's profile, an eighth of one machine of hosts went to the tables that roll calls fill and that every visit probes.
 At 10,000 hosts the fingerprints would [outweigh all else](ten-thousand-hosts.md). A *note* turns that round: a host sends the fingerprint of each trace that it records, and is asked only about those. Notes cost visits, flagged or not.
 
-**Both are kept, and the roll call is the default.** The roll call clearly wins at 0.1% flagged and in small fleets, and notes in a large fleet's storm. With `--notes auto` a coordinator changes between them by itself.
-**Notes have not run on over 500 real hosts**, and they serve only traces whose ID an SDK made at the root.
+This entry records the first version, which was off by default and served only traces whose ID an SDK made at the root. [Notes now serve every trace](notes-for-every-trace.md).
 
 ## Options
 

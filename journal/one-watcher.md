@@ -34,6 +34,9 @@ Checking the first draft changed three things. By reading, the present watchers 
 - A pool says only that it has overlooked nothing in the last 66 s. An heir took that for every older watch. `Vouched` now keeps the stretch that a pool's words cover without a break, and a pool tells an heir when it last overlooked a record.
 - A sealer's last look ignored what the host had forgotten, if the host had overlooked a record and not declined the round.
 
+The present watchers have since been mended without this design. A scripted test reproduced both faults. Each answer now says when its pool last overlooked a record.
+A sealer and an heir take a last look at every watch that had begun by then, and count what the host has forgotten against it. An agent of 0.7.0 still speaks only for the last 66 s.
+
 One planted lie was not caught at first: a new pool that passes for told of an ended watch. It does no harm after a crash, since the lost pool is already a gap. It matters after a goodbye, which the model lacks, so only a verdict test guards it.
 
 ## What it changes for users

@@ -58,15 +58,13 @@ impl Default for Settings {
     }
 }
 
-/// When hosts send this coordinator notes of the traces that they record. In a storm at 2,000 hosts that should save a fifth of the
-/// bytes and ten of the hosts' cores. It is off because it takes a core of the coordinators, and has not run on over 500 real hosts.
-/// Turn it on in a large fleet whose coordinators are short of bandwidth. See journal/notes.md.
+/// When hosts send this coordinator [notes](crate::notes). Tests and measurements fix the choice. See journal/notes-for-every-trace.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Following {
     /// While that costs less than naming each flagged trace to every host.
+    #[default]
     Auto,
     Always,
-    #[default]
     Never,
 }
 

@@ -44,12 +44,13 @@ impl Tier {
         self.member(id).map_or(0, |&(_, weight)| weight)
     }
 
-    /// The slots on which that member has the highest claim.
-    pub fn slots_of(&self, id: HostId) -> impl Iterator<Item = Slot> {
+    /// Each slot, with the number of members that have a higher claim on it. A coordinator that is not listed has no slots.
+    pub fn ranks_of(&self, id: HostId) -> impl Iterator<Item = (Slot, usize)> {
         let members = Vec::from_iter(self.members.iter().map(|(identity, weight)| (identity.id(), *weight)));
-        Slot::all().filter(move |&slot| {
-            let owner = members.iter().max_by_key(|&&(member, weight)| claim_on_slot(slot, member, weight));
-            owner.is_some_and(|&(owner, _)| owner == id)
+        let weight = self.member(id).map(|&(_, weight)| weight);
+        Slot::all().map_while(move |slot| {
+            let own = claim_on_slot(slot, id, weight?);
+            Some((slot, members.iter().filter(|&&(member, weight)| claim_on_slot(slot, member, weight) > own).count()))
         })
     }
 }

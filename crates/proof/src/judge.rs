@@ -54,6 +54,15 @@ pub struct Verdict {
     pub search: Option<Search>,
     /// The losses that can explain what a named host lacks. The search may reach further back.
     pub since: Option<Since>,
+    /// Evidence shows that an earlier part of the request is missing, or the entry does not date it. That part may be of any age.
+    pub lacks_its_start: bool,
+}
+
+impl Verdict {
+    /// Whether a roll call serves that has left out hosts whose records of the trace are all from before that time.
+    pub fn needs_nothing_before(&self, time: Instant) -> bool {
+        !self.lacks_its_start && self.since.is_none_or(|since| time <= since.forgot)
+    }
 }
 
 impl Case<'_> {
@@ -106,7 +115,14 @@ impl Case<'_> {
         open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
-        Verdict { open, search: Some(search), since: Some(since) }
+        let lacks_its_start = open.contains(&Obligation::Entry) || self.may_be_of_any_age(&shape, &open);
+        Verdict { open, search: Some(search), since: Some(since), lacks_its_start }
+    }
+
+    fn may_be_of_any_age(&self, shape: &Shape<'_>, open: &[Obligation]) -> bool {
+        // An exporter can hold a span for as long as its agent is away, so the span's arrival alone does not date the request.
+        (!shape.has_root && (may_hide_entry(shape, open) || shape.lacks_a_sender()))
+            || (!self.is_stock_entry_dated && self.facts.has_stock_entry())
     }
 
     /// Adds the visits and calls that trails and replies point to, and that are missing. Returns the losses that can explain
@@ -186,9 +202,7 @@ impl Case<'_> {
         // broker that replaces the parent ID can likewise hide a sender of any age.
         let has_stock_sdks = self.roll.is_some_and(|roll| roll.stock_hosts().next().is_some());
         let lacks_caller = !shape.has_root && may_hide_entry(shape, open);
-        let may_lack_entry = lacks_caller || (!shape.has_root && (has_stock_sdks || shape.lacks_a_sender()));
-        // An exporter can hold a span for as long as its agent is away, so the span's arrival alone does not date the request.
-        let is_undated = may_lack_entry || (!self.is_stock_entry_dated && self.facts.has_stock_entry());
+        let is_undated = (!shape.has_root && has_stock_sdks) || self.may_be_of_any_age(shape, open);
         let lists_all = is_undated && self.roll.is_none_or(|roll| roll.losses() <= MOST_LISTED);
         open.extend((is_undated && !lists_all).then_some(Obligation::NoMoreFromThePast));
         // A trace with no record is stored only for a host that the evidence names, and nothing dates it either.

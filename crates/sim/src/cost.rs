@@ -125,6 +125,7 @@ impl Meter {
                     .chain(&call.noted)
                     .chain(&call.standing)
                     .chain(&call.held)
+                    .chain(call.noted_holds.as_deref().into_iter().flatten())
                     .map(|batch| batch.len() as u64)
                     .sum::<u64>();
             }

@@ -173,6 +173,9 @@ pub struct Hello {
     /// It has never had [`ToAgent::Rules`], and sends no offer and no record until it does, even if those are empty.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub awaits_rules: bool,
+    /// It knows [`RollCall::noted_holds`].
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub takes_noted_holds: bool,
 }
 
 /// What a host knows of its pools before the present one, which no coordinator need have heard of.
@@ -335,6 +338,9 @@ pub struct RollCall {
     pub repeats: Option<crate::repeats::Repeats>,
     /// Retired, and always `None`.
     pub pace: Option<Pace>,
+    /// As `held`. Only the hosts that have noted these traces are sent them.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub noted_holds: Option<Box<[Fingerprints; Rank::ALL.len()]>>,
 }
 
 /// What a peer of version 11 may still send.
@@ -398,6 +404,9 @@ pub struct RollAnswer {
     /// When the oldest late work came that the host has yet to see stored. It would be lost with the pool, even after its watch.
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub unstored_at_ms: Option<u64>,
+    /// When it last may have overlooked late work of a watch that it had accepted, because a table overflowed.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub overlooked_at_ms: Option<u64>,
 }
 
 /// The last moments at which a record may have been written that the host neither holds nor remembers.

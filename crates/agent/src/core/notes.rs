@@ -109,5 +109,8 @@ impl Agent {
 }
 
 fn notes_of(hashes: impl Iterator<Item = u64>, is_wanted: impl Fn(Slot) -> bool) -> Fingerprints {
-    hashes.filter(|&hash| is_wanted(Slot::in_hash(hash))).map(fingerprint).collect()
+    let mut notes = Vec::from_iter(hashes.filter(|&hash| is_wanted(Slot::in_hash(hash))).map(fingerprint));
+    notes.sort_unstable();
+    notes.dedup();
+    Fingerprints::packed(&notes)
 }

@@ -224,6 +224,7 @@ impl Agent {
             copy_ends_at_ms: self.totals.copy_ends_ms,
             lineage: self.reports.hello.lineage,
             keeps_stays: true,
+            takes_noted_holds: true,
             rules_serial: self.reports.rules.map(|rules| rules.fleet_serial),
             awaits_rules: self.links.awaits_rules,
         };

@@ -20,6 +20,7 @@ impl Agent {
             return self.link_down(self.now, link);
         }
         self.hold(link, &call.held);
+        call.noted_holds.iter().for_each(|batches| self.hold(link, batches));
         self.links[link].roll_calls.push(Owed::RollAnswer(call));
     }
 
@@ -64,6 +65,7 @@ impl Agent {
         let answer = RollAnswer { losses, watch_ms, has_kept_watches, is_short_of_pins, cursors, ..answer };
         let answer = RollAnswer {
             unstored_at_ms: self.unstored_ms,
+            overlooked_at_ms: self.overlooked_ms,
             dropped_links_at_ms: self.totals.dropped_links_ms,
             is_crowded: self.pins.is_crowded(),
             ..answer

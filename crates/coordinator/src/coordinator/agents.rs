@@ -27,8 +27,14 @@ impl Coordinator {
         intake: &mut Intake,
         messages: Vec<ToCoordinator>,
     ) -> Result<(), IntakeError> {
-        self.handle_inbound(now, intake.pass(link, self.parts.len(), messages)?);
+        self.handle_inbound(now, intake.pass(link, (self.parts.len(), &self.common.rounds.notebook.tables), messages)?);
         Ok(())
+    }
+
+    /// Has it read the tables in which the links' threads file notes. Call it before any link opens.
+    pub(crate) fn reading_notes_in(mut self, tables: &crate::notes::Tables) -> Self {
+        self.common.rounds.notebook.tables = tables.clone();
+        self
     }
 
     pub(crate) fn handle_inbound(&mut self, now: Duration, Inbound { reads, messages, shares, .. }: Inbound) {

@@ -61,6 +61,8 @@ pub(crate) struct SentRound {
     pub look_since: Option<Instant>,
     pub standing: Standing,
     pub scope: Scope,
+    /// It asks for the host's [history](super::history), up to this version of the slots.
+    pub recalls: Option<u64>,
 }
 
 impl Link {
@@ -185,12 +187,16 @@ pub(crate) struct Host {
     pub(super) listed_unix_ms: u64,
     /// Its agent can be a [keeper](super::newcomers).
     pub(super) keeps_stays: bool,
+    /// As in its `Hello`.
+    pub(super) takes_noted_holds: bool,
     pub clock: RemoteClock,
     pub(super) pool_made_at_ms: u64,
     /// When this coordinator first heard of a pool with that date, which the pool is therefore older than.
     pub(super) pool_heard_at: Option<(Epoch, Instant)>,
     /// No earlier than the last drop that any of its answers has told of.
     pub(super) dropped_at: Option<Instant>,
+    /// No earlier than its last answer's [`RollAnswer::overlooked_at_ms`].
+    pub(super) overlooked_at: Option<Instant>,
     /// As its last answer's [`RollAnswer::unstored_at_ms`], and the same of the pool that it last lost.
     pub(super) unstored_at: Option<Instant>,
     pub(super) lost_unstored_at: Option<Instant>,
@@ -379,6 +385,7 @@ impl Host {
     pub(crate) fn note_answer(&mut self, answer: &RollAnswer, now: Instant) {
         self.is_short_of_pins = answer.is_short_of_pins;
         self.unstored_at = answer.unstored_at_ms.map(|at_ms| self.clock.earliest(at_ms, now).instant());
+        self.overlooked_at = answer.overlooked_at_ms.map(|at_ms| self.clock.latest(at_ms, now).instant());
         self.dropped_links_at = answer.dropped_links_at_ms.map(|at_ms| self.clock.latest(at_ms, now).instant());
         self.dropped_at = answer.losses.dropped_at_ms.map(|at_ms| self.clock.latest(at_ms, now).instant());
     }

@@ -334,6 +334,7 @@ impl Inherited {
         let Replay::Done { epoch, declined_at } = host.replay else { return None };
         let made_at = host.clock.latest(host.pool_made_at_ms, now).instant();
         let unheard_since = self.away_since.get(&host.id).copied().unwrap_or(now);
+        let declined_at = declined_at.max(host.overlooked_at.unwrap_or(LONG_AGO));
         let is_kept = |batch: &&Batch| {
             let may_have_declined = declined_at >= batch.began_at - TIME_TO_VOUCH && batch.is_unfinished(unheard_since);
             (made_at..=host.watching.kept_accepted_at).contains(&batch.watched_until) && !may_have_declined
@@ -388,7 +389,10 @@ impl Inherited {
         {
             let looked_at = std::mem::replace(&mut looks.next, next)..next;
             // A host that could not keep its watches may have evicted late work before this look.
-            let forgot_at_ms = answer.losses.forgot_at_ms.filter(|_| !answer.has_kept_watches);
+            let lapsed_at = answer.declined_at_ms.max(answer.overlooked_at_ms);
+            let lapsed_at = lapsed_at.map(|at_ms| host.clock.latest(at_ms, now).instant());
+            let has_lapsed = lapsed_at >= Some(self.batches[looked_at.start].began_at - TIME_TO_VOUCH);
+            let forgot_at_ms = answer.losses.forgot_at_ms.filter(|_| has_lapsed || !answer.has_kept_watches);
             if let Some(at_ms) = forgot_at_ms {
                 self.rule(looked_at.clone(), host, (Lost::Forgotten, host.clock.latest(at_ms, now).instant()), rulings);
             }
@@ -410,11 +414,10 @@ impl Inherited {
         if next == 0 {
             self.begin_recall(host, answer, now);
         }
-        // A host with a stock SDK must keep its own watches.
-        let cursors = || answer.cursors.iter().filter(|cursor| cursor.noted_until_ms.is_none() || !host.info.uncounted);
         let pool_made_at = host.clock.earliest(host.pool_made_at_ms, now).instant();
         let is_missed = |batch: &Batch| {
-            let has_had = cursors().any(|cursor| cursor.sealer == batch.sealer && batch.round < cursor.next);
+            let has_had =
+                answer.cursors.iter().any(|cursor| cursor.sealer == batch.sealer && batch.round < cursor.next);
             !has_had && pool_made_at <= batch.watched_until
         };
         match fill(&self.batches, next, is_missed) {

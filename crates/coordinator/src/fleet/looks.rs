@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | had no room to watch a round | A look every few seconds, until it has room or the watch ends |
 //! | never had room to watch a round, or did not say after its watch that it had kept those that it accepted | A last look, whenever it is back |
-//! | has dropped records or lost its pool during a round's watch, or forgotten records between two looks | A [ruling](crate::rulings) that gives the round's traces its doubt |
+//! | has dropped records or lost its pool during a round's watch, or forgotten records that it was not watching for | A [ruling](crate::rulings) that gives the round's traces its doubt |
 //! | has not kept all its watches | A look at each round with traces that had no roll call, which it then watches like the rest |
 //!
 //! A host that will answer no look has [not kept the watch](super::unkept).
@@ -118,10 +118,10 @@ impl Rounds {
             (from..).map_while(end).take_while(|(_, end)| now - *end > TIME_TO_VOUCH).collect();
         self.watched_from = from + ended.len() as u64;
         for index in fleet.indices().into_iter().filter(|_| !ended.is_empty()) {
-            let Host { watching, departure: None, .. } = &mut fleet[index] else { continue };
+            let Host { watching, overlooked_at, departure: None, .. } = &mut fleet[index] else { continue };
             for &(number, end) in &ended {
-                let owed = watching.is_owed_last_look(number, end).then_some(number);
-                watching.looks_unsent.extend(owed);
+                let is_owed = watching.is_owed_last_look(number, end) || *overlooked_at >= Some(end - WATCH);
+                watching.looks_unsent.extend(is_owed.then_some(number));
             }
             self.catch_up(fleet, index, now);
         }
@@ -161,7 +161,7 @@ impl Rounds {
     /// Takes what an answer says of the host's watch.
     pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Instant) {
         let pool_lost_at = host.crashed_at(now);
-        let Host { watching, clock, id, info, unstored_at, .. } = host;
+        let Host { watching, clock, id, info, unstored_at, overlooked_at, .. } = host;
         watching.unstored_from = unstored_at.map(|at| self.first_asked_after(at - WATCH));
         let loss = |lost, at| Loss { host: info.name.clone(), lost, at };
         if answer.has_kept_watches {
@@ -177,6 +177,9 @@ impl Rounds {
         let was_unwatched =
             is_partial || watching.unwatched.remove(&sent.number).is_some() || sent.look_since.is_none();
         if let Some(round) = self.get(sent.number) {
+            // An agent of 0.7.0 says only whether it has overlooked anything in the last watch's time.
+            let was_unwatched =
+                was_unwatched || !answer.has_kept_accepted_watches || *overlooked_at >= Some(round.watched_since);
             let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| clock.latest(at_ms, now).instant());
             if let Some(at) = forgot_at.filter(|&at| was_unwatched && at >= sent.look_since.unwrap_or(round.asked_at)) {
                 self.doubt(self.with_closing_rounds(sent.number), *id, &loss(Lost::Forgotten, at));

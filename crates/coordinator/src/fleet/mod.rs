@@ -4,6 +4,7 @@ mod absences;
 mod clock;
 mod closing;
 mod contacts;
+mod history;
 mod host;
 mod inherited;
 mod latecomers;

@@ -6,7 +6,7 @@
 //! | notes one later | The note stands for the host's [alert](super::closing), and the host gets a [look](super::looks) at that trace alone, which pins it. |
 //! | has a new link | It notes again what has come since its last answer. |
 //! | has forgotten records before it could note or pin them, or has left unheard | A [ruling](crate::rulings) gives those rounds its doubt. |
-//! | has a stock SDK, whose spans may come after the watch | It gets rounds whole, and a look at those that were narrowed. |
+//! | has a stock SDK, whose spans may come after the watch | The watch lingers, and the host is sent each trace that it notes then. |
 //!
 //! If this coordinator dies, each host's cursor tells [its heir](super::inherited) from when to read the notes.
 
@@ -17,13 +17,14 @@ use backtrail_model::tier::Tier;
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
 use backtrail_wire::notes::{Notes, Wanted};
 
+use super::history::History;
 use super::host::SentRound;
 use super::{Fleet, Host, Rounds};
 use crate::ids::HostIndex;
-use crate::notes::KEPT;
+use crate::notes::{KEPT, LINGERS_FOR, Match};
 use crate::rulings::{Loss, Lost};
 use crate::settings::Settings;
-use crate::time::{DELIVERY, Instant, LONG_AGO, WATCH};
+use crate::time::{DELIVERY, Instant, LONG_AGO, Micros, WATCH};
 
 /// Which of a round's traces a call asked about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,17 +49,19 @@ struct Matched {
 pub(crate) struct Proxy {
     /// When the last round began that the pool was sent narrowed.
     narrowed_at: Instant,
-    /// It has since been given looks at all those rounds.
-    is_handed_back: bool,
+    /// The notes from the first time on have matched lingering watches, and the pool was sent their traces at the second.
+    lingered: Option<(Instant, Instant)>,
     /// By round.
     matched: BTreeMap<u64, Matched>,
     /// When it last said that its notes may lack a trace.
     pub(super) failed_at: Instant,
+    pub(super) history: History,
 }
 
 impl Default for Proxy {
     fn default() -> Self {
-        Self { narrowed_at: LONG_AGO, is_handed_back: false, matched: BTreeMap::new(), failed_at: LONG_AGO }
+        let (matched, history) = Default::default();
+        Self { narrowed_at: LONG_AGO, lingered: None, matched, failed_at: LONG_AGO, history }
     }
 }
 
@@ -77,8 +80,23 @@ impl Host {
     /// The time before which all its notes have been acted on, unless no watch that is kept for it lasts that long.
     pub(super) fn noted_until(&self) -> Option<Instant> {
         let proxy = &self.watching.proxy;
-        let until = proxy.matched.values().map(|it| it.since).fold(self.watching.answered_at, Instant::min);
-        (proxy.narrowed_at > LONG_AGO && until <= proxy.narrowed_at + WATCH).then_some(until)
+        let unanswered = proxy.matched.values().map(|it| it.since).chain(self.lingered_since());
+        let until = unanswered.fold(self.watching.answered_at, Instant::min);
+        (proxy.narrowed_at > LONG_AGO && until <= proxy.narrowed_at + WATCH + self.linger()).then_some(until)
+    }
+
+    /// How long after a watch's end its notes still matter.
+    pub(super) fn linger(&self) -> Micros {
+        if self.info.uncounted { LINGERS_FOR } else { Micros::ZERO }
+    }
+
+    /// An answer to any later call shows that the pool has had the traces that matched.
+    fn lingered_since(&self) -> Option<Instant> {
+        self.watching
+            .proxy
+            .lingered
+            .filter(|&(_, sent_at)| self.watching.answered_at <= sent_at)
+            .map(|(since, _)| since)
     }
 
     /// Whether notes that matter may have been lost with an earlier link.
@@ -93,16 +111,11 @@ impl Host {
 
 impl Rounds {
     pub(crate) fn review_notes(&mut self, fleet: &mut Fleet, settings: &Settings, tier: &Tier, now: Instant) {
-        let hosts = fleet.iter().filter(|(_, host)| host.link.is_some() && !host.info.uncounted).count();
-        if self.notebook.review((settings, tier), hosts, self.watched_from, now) {
+        let hosts = fleet.iter().filter(|(_, host)| host.can_be_recalled()).count();
+        self.review_histories(fleet, now);
+        if self.notebook.review((settings, tier), (fleet, hosts), self.watched_from, now) {
             self.is_following = !self.notebook.slots.is_empty();
             self.catch_up_all(fleet, now);
-        }
-        let is_newly_stock =
-            |host: &Host| host.info.uncounted && !host.watching.proxy.is_handed_back && host.noted_until().is_some();
-        for index in Vec::from_iter(fleet.iter().filter(|(_, host)| is_newly_stock(host)).map(|(index, _)| index)) {
-            self.hand_back_watches(&mut fleet[index]);
-            self.catch_up(fleet, index, now);
         }
     }
 
@@ -124,9 +137,13 @@ impl Rounds {
             Some(told) if told + 1 == notebook.version => notebook.changed_at,
             _ => noted_until.unwrap_or(now).min(now - KEPT),
         };
+        let has_lost_notes = told.is_none() && host.watching.answered_at < since;
         if told.is_some() || noted_until.is_some() || !notebook.slots.is_empty() {
             let wanted = Wanted { slots: notebook.slots.clone(), since_ms: host.clock.remote_us(since, now) / 1000 };
             fleet.send(index, ToAgent::Follow(Box::new(wanted)));
+        }
+        if has_lost_notes {
+            fleet[index].watching.proxy.history.forget();
         }
         fleet[index].link.iter_mut().for_each(|link| link.slots_version = Some(notebook.version));
     }
@@ -136,26 +153,43 @@ impl Rounds {
         let Some((sheet, round)) = self.notebook.sheet(call.round).zip(self.get(call.round)) else {
             return Scope::Whole;
         };
-        if host.info.uncounted || round.asked_at <= host.link_changed_at().max(now - DELIVERY) {
+        let lacks_history = sheet.basis.is_some_and(|basis| !host.has_history_for(basis));
+        if lacks_history || round.asked_at <= host.link_changed_at().max(now - DELIVERY) {
             return Scope::Whole;
         }
+        call.held = sheet.broad_held.clone();
         (call.asked, call.noted) = (sheet.broad.clone(), sheet.batches(sheet.noted_by(index)));
-        let proxy = &mut host.watching.proxy;
-        (proxy.narrowed_at, proxy.is_handed_back) = (proxy.narrowed_at.max(round.asked_at), false);
+        host.watching.proxy.narrowed_at = host.watching.proxy.narrowed_at.max(round.asked_at);
         Scope::Narrowed
     }
 
+    /// Adds the holds that only this host needs.
+    pub(super) fn add_noted_holds(&mut self, (index, host): (HostIndex, &Host), call: &mut RollCall) {
+        let Some(holds) = self.notebook.take_holds(index) else { return };
+        if host.takes_noted_holds {
+            call.noted_holds = Some(Box::new(holds));
+            return;
+        }
+        for (held, own) in call.held.iter_mut().zip(holds).filter(|(_, own)| !own.is_empty()) {
+            *held = [held.to_vec(), own.to_vec()].into_iter().flatten().collect();
+        }
+    }
+
     pub(crate) fn take_notes(&mut self, fleet: &mut Fleet, index: HostIndex, notes: &Notes, now: Instant) {
-        let matches = self.notebook.take(index, &notes.fingerprints.to_vec(), now);
-        for &(number, place) in &matches {
-            let (host, sheet) = (&mut fleet[index], self.notebook.sheet(number).expect("a watched round has a sheet"));
+        let mut matches = self.notebook.take(index, &notes.fingerprints.to_vec());
+        let lingering = Vec::from_iter(matches.extract_if(.., |it| self.notebook.sheet(it.batch).is_none()));
+        if fleet[index].info.uncounted && !lingering.is_empty() {
+            send_lingering(fleet, index, &lingering, now);
+        }
+        for &Match { fingerprint, batch: number, place } in &matches {
+            let host = &mut fleet[index];
             let was_sent_whole = self.get(number).is_none_or(|round| round.asked_at > host.watching.proxy.narrowed_at);
             if host.departure.is_some() || was_sent_whole && !host.rounds_unsent.contains(&number) {
                 continue;
             }
             let new = Matched { since: host.watching.answered_at, places: Vec::new() };
             host.watching.proxy.matched.entry(number).or_insert(new).places.push(place);
-            host.link.iter_mut().for_each(|link| link.alerts.add(sheet.fingerprint(place), now));
+            host.link.iter_mut().for_each(|link| link.alerts.add(fingerprint, now));
         }
         let host = &fleet[index];
         if let Some(at) = notes.forgot_at_ms.map(|at_ms| host.clock.latest(at_ms, now).instant())
@@ -203,7 +237,7 @@ impl Rounds {
             matched.places.dedup();
             let (look_since, scope) = (Some(matched.since), Scope::Matched(matched.places.len()));
             let standing = super::closing::Standing::LeftOut;
-            link.rounds.push_back(SentRound { number, bytes: 0, at: now, look_since, standing, scope });
+            link.rounds.push_back(SentRound { number, bytes: 0, at: now, look_since, standing, scope, recalls: None });
             let call = RollCall { round: number, noted: sheet.batches(&matched.places), ..RollCall::default() };
             fleet.send(index, ToAgent::RollCall(Box::new(call)));
         }
@@ -235,11 +269,13 @@ impl Rounds {
         }
         true
     }
+}
 
-    /// Has a host that now has a stock SDK keep its own watches.
-    fn hand_back_watches(&self, Host { watching, .. }: &mut Host) {
-        let narrowed = self.watched_from..self.first_asked_after(watching.proxy.narrowed_at);
-        watching.looks_unsent.extend(narrowed.filter(|&number| self.notebook.sheet(number).is_some()));
-        watching.proxy.is_handed_back = true;
-    }
+/// The host pins these traces and offers them as late work. No seal waits for its answer, so the call has no round of its own.
+fn send_lingering(fleet: &mut Fleet, index: HostIndex, matches: &[Match], now: Instant) {
+    let host = &mut fleet[index];
+    host.watching.proxy.lingered = Some((host.lingered_since().unwrap_or(host.watching.answered_at), now));
+    let mut call = RollCall { round: RollCall::INHERITED, ..RollCall::default() };
+    call.noted[0] = matches.iter().map(|it| it.fingerprint).collect();
+    fleet.send(index, ToAgent::RollCall(Box::new(call)));
 }

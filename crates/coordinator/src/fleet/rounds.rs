@@ -21,7 +21,7 @@ use super::repeats::RecentRounds;
 use super::unkept::TIME_TO_ANSWER;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
-use crate::notes::{Candidate, Notebook};
+use crate::notes::{Candidate, Notebook, Origin};
 use crate::rulings::{Batch, Lost, Rulings};
 use crate::settings::Settings;
 use crate::snapshot::{Cow, Private};
@@ -50,19 +50,13 @@ pub(crate) struct Entrant {
     pub watched: Option<TraceId>,
     /// The earlier round that named it, where this one only [closes](super::closing) that.
     pub standing: Option<u64>,
-    /// No host can have had a record of it before then. With this, [notes](crate::notes) can tell which hosts to ask.
-    pub unborn_at: Option<Instant>,
+    /// With this, [notes](crate::notes) may tell which hosts need it.
+    pub origin: Option<Origin>,
 }
 
 impl Entrant {
-    /// `None` unless the round names the trace.
-    fn candidate(&self) -> Option<Candidate> {
-        let (class, dated) = (self.rank.class(), self.watched.zip(self.unborn_at));
-        (self.ticket.is_some() && self.standing.is_none()).then_some(Candidate {
-            fingerprint: self.fingerprint,
-            class,
-            dated,
-        })
+    fn candidate(&self) -> Candidate {
+        Candidate { fingerprint: self.fingerprint, rank: self.rank, origin: self.origin }
     }
 }
 
@@ -184,6 +178,10 @@ pub(crate) struct Rounds {
     pub notebook: Private<Notebook>,
     /// Hosts are asked for the notes of some slot.
     pub(super) is_following: bool,
+    /// So many more hosts may be asked for their history before the next round.
+    pub(super) recalls_left: usize,
+    /// When the last round began that rested on histories, and so may have missed records from before their reach.
+    pub shallow_at: Option<Instant>,
     recent: Private<RecentRounds>,
     filling: Private<Vec<Entrant>>,
     unasked: Private<Option<Unasked>>,
@@ -248,7 +246,7 @@ impl Rounds {
     pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Instant, woken: &mut Vec<Ticket>) {
         let is_due = now >= std::mem::replace(&mut self.next_at, next_beat(now, Self::interval(fleet)));
         let has_waited = self.unasked.as_ref().is_some_and(|(since, ..)| now - *since >= EMPTY_ROUND_INTERVAL);
-        if is_due && (has_waited || !self.filling.is_empty()) {
+        if is_due && (has_waited || !self.filling.is_empty() || self.notebook.wants_round()) {
             self.start(fleet, now);
         }
         self.settle(fleet, now, woken);
@@ -259,7 +257,12 @@ impl Rounds {
         let (mut asked, mut held): ([Vec<_>; Class::ALL.len()], [Vec<_>; Rank::ALL.len()]) = Default::default();
         let (mut standing, mut named_in): ([Vec<_>; Class::ALL.len()], Vec<u64>) = Default::default();
         self.filling.sort_unstable_by_key(|it| (it.standing.is_some(), it.rank.class(), it.fingerprint));
-        self.notebook.narrow(number, &Vec::from_iter(self.filling.iter().filter_map(Entrant::candidate)), now);
+        let [named, waiting] = [true, false].map(|is_asked| {
+            let entrants = self.filling.iter().filter(|it| it.standing.is_none() && it.ticket.is_some() == is_asked);
+            Vec::from_iter(entrants.map(Entrant::candidate))
+        });
+        self.notebook.narrow(number, [&named, &waiting], fleet, now);
+        self.allow_recalls(fleet, now);
         for Entrant { fingerprint, rank, ticket, watched, standing: named, .. } in self.filling.drain(..) {
             let batch = match (ticket, named) {
                 (Some(_), None) => &mut asked[rank.class() as usize],
@@ -284,8 +287,12 @@ impl Rounds {
             held: held.map(|batch| Fingerprints::packed(&batch)),
             ..RollCall::default()
         };
-        let asked = self.notebook.sheet(number).map_or(&call.asked, |sheet| &sheet.broad).clone();
-        self.recent.add(RollCall { asked, ..call.clone() }, now);
+        let mut usual = call.clone();
+        if let Some(sheet) = self.notebook.sheet(number) {
+            (usual.asked, usual.held) = (sheet.broad.clone(), sheet.broad_held.clone());
+            self.shallow_at = sheet.basis.map(|_| now).or(self.shallow_at);
+        }
+        self.recent.add(usual, now);
         for &named in BTreeSet::from_iter(&named_in) {
             self.get_mut(named).into_iter().for_each(|round| round.closed_by.push(number));
         }
@@ -440,7 +447,9 @@ impl Rounds {
                 Standing::Sent => bytes += round.standing_bytes(),
                 Standing::Covered | Standing::LeftOut => call.standing = Default::default(),
             }
-            let sent = SentRound { number, bytes, at: now, look_since, standing, scope };
+            let recalls = first_call.and_then(|_| self.recall(host, &mut call, now));
+            self.add_noted_holds((index, host), &mut call);
+            let sent = SentRound { number, bytes, at: now, look_since, standing, scope, recalls };
             unanswered += sent.bytes;
             if let Some(link) = &mut host.link {
                 link.rounds.push_back(sent);
@@ -476,6 +485,7 @@ impl Rounds {
         let Some(sent) = link.rounds.pop_front_if(|sent| sent.number == answer.round) else { return };
         link.alerts.take(answer, sent, now);
         self.notebook.count_visits(answer.visits);
+        self.take_history(host, sent, now);
         if !self.widen((index, host), sent, answer) {
             host.rounds_unsent.extend(self.get(sent.number).and(Some(sent.number)));
             return self.catch_up(fleet, index, now);

@@ -5,7 +5,7 @@ mod inbound;
 
 use std::sync::Arc;
 
-use backtrail_model::{GroupHead, Origin, Text};
+use backtrail_model::{GroupHead, HostId, Origin, Text};
 use backtrail_pack::{LinkOrigin, Templates};
 use backtrail_wire::frame::{Codec, FrameError};
 use backtrail_wire::link::ToCoordinator;
@@ -14,6 +14,7 @@ use foldhash::HashMap;
 
 pub(crate) use self::inbound::{Arrival, Contents, Inbound, Item, Places, Read, Share};
 use crate::ids::{LinkId, part_of_ticket, part_of_trace};
+use crate::notes::Tables;
 
 /// A link that defines more sources than this is closed, and starts afresh.
 const MAX_SOURCES: usize = 1 << 16;
@@ -46,18 +47,20 @@ pub(crate) struct Sorter {
 }
 
 /// What a link may decide about its agent's messages.
-pub(crate) struct Policy<F> {
+pub(crate) struct Policy<'a, F> {
     pub may_be_named: F,
     /// The link answers a ping itself, so the core need not see it.
     pub answers_ping: bool,
     /// How many parts share the traces.
     pub parts: usize,
+    pub notes: &'a Tables,
 }
 
 /// The receiving side of one link.
 #[derive(Debug, Default)]
 pub(crate) struct LinkIntake {
-    has_hello: bool,
+    /// As in its last `Hello`.
+    host: Option<HostId>,
     /// By the number of their source.
     origins: HashMap<u32, Arc<dyn Origin>>,
     templates: Arc<Templates>,
@@ -69,7 +72,7 @@ impl LinkIntake {
     /// a ping. After an error, close the link.
     pub(crate) fn take(
         &mut self,
-        (link, policy): (LinkId, Policy<impl Fn(&str) -> bool>),
+        (link, policy): (LinkId, Policy<'_, impl Fn(&str) -> bool>),
         (codec, input): (&mut Codec, &[u8]),
         sorter: &mut Sorter,
     ) -> Result<(usize, bool), IntakeError> {
@@ -84,7 +87,7 @@ impl LinkIntake {
             received => {
                 is_only_bulk &=
                     matches!(received, Received::Message(ToCoordinator::Source { .. }) | Received::Template(_));
-                result = self.sort(received, policy.parts, &mut read, sorter);
+                result = self.sort(received, (policy.parts, policy.notes), &mut read, sorter);
             }
         });
         let used = result.and(used.map_err(IntakeError::from));
@@ -102,7 +105,7 @@ impl LinkIntake {
     fn sort(
         &mut self,
         received: Received<'_>,
-        parts: usize,
+        (parts, notes): (usize, &Tables),
         read: &mut Read,
         sorter: &mut Sorter,
     ) -> Result<(), IntakeError> {
@@ -141,8 +144,12 @@ impl LinkIntake {
                 }
                 return Ok(());
             }
-            Received::Message(other) => {
-                self.has_hello |= matches!(other, ToCoordinator::Hello(_));
+            Received::Message(mut other) => {
+                match (&other, self.host) {
+                    (ToCoordinator::Hello(hello), _) => self.host = Some(HostId::of(&hello.info.name)),
+                    (_, Some(host)) => notes.sift(host, &mut other),
+                    (_, None) => {}
+                }
                 read.is_answering |= matches!(
                     other,
                     ToCoordinator::Pong { .. } | ToCoordinator::RollAnswer(_) | ToCoordinator::Hello(_)
@@ -157,7 +164,7 @@ impl LinkIntake {
     }
 
     fn unpack(&self, parcel: Parcel<'_>, part: usize, sorter: &mut Sorter) -> Result<Arrival, IntakeError> {
-        self.has_hello.then_some(()).ok_or(IntakeError::NoHello)?;
+        self.host.ok_or(IntakeError::NoHello)?;
         let contents = &mut sorter.inbound.share(part).contents;
         let (facts, digest) = (contents.add_bytes(parcel.facts), contents.add_bytes(parcel.digest));
         let mut spans = Places::after(&contents.spans);
@@ -184,12 +191,12 @@ impl Intake {
     pub(crate) fn pass(
         &mut self,
         link: LinkId,
-        parts: usize,
+        (parts, notes): (usize, &Tables),
         mut messages: Vec<ToCoordinator>,
     ) -> Result<Inbound, IntakeError> {
         let (mut codec, mut frames, mut sorter) = (Codec::default(), Vec::new(), Sorter::default());
         self.sender.encode(&mut codec, &mut self.shared, &mut messages, &mut frames);
-        let policy = Policy { may_be_named: |_: &str| true, answers_ping: false, parts };
+        let policy = Policy { may_be_named: |_: &str| true, answers_ping: false, parts, notes };
         self.receiving.take((link, policy), (&mut codec, &frames), &mut sorter)?;
         Ok(sorter.inbound)
     }
@@ -207,7 +214,7 @@ fn spans_keep_the_source_that_their_number_had_when_they_were_sent() {
         record::Record { header, body: Body::Span(service.as_bytes()) }.append_to(&mut records);
         messages.push(ToCoordinator::Piece(backtrail_wire::link::Piece { records, ..Default::default() }));
     }
-    let inbound = Intake::default().pass(LinkId(1), 1, messages).unwrap();
+    let inbound = Intake::default().pass(LinkId(1), (1, &Tables::default()), messages).unwrap();
     let Contents { spans, bytes } = &inbound.shares[0].contents;
     let groups =
         spans.iter().flatten().map(|(_, head, places)| (&*head.origin.source().service, &bytes[places.range()][2..]));
@@ -237,7 +244,7 @@ fn spans_that_wait_while_their_link_forgets_its_templates_are_packed_as_they_wer
         messages.push(ToCoordinator::Piece(piece));
         write_field(&mut recorded, 2, Value::Bytes(&span));
     }
-    let inbound = Intake::default().pass(LinkId(1), 1, messages).unwrap();
+    let inbound = Intake::default().pass(LinkId(1), (1, &Tables::default()), messages).unwrap();
     let Contents { spans, bytes } = &inbound.shares[0].contents;
     let spans =
         spans.iter().flatten().map(|(_, head, places)| (head.clone(), bytes[places.range()].to_vec())).collect();

@@ -2,16 +2,27 @@
 //!
 //! A *place* is a trace's position among all that the round asks about, which are in order of class.
 
-use backtrail_model::{Class, Fingerprint};
+use backtrail_model::{Class, Fingerprint, Rank};
 use backtrail_wire::fingerprints::Fingerprints;
 
 use super::Candidate;
 use crate::ids::HostIndex;
+use crate::time::Instant;
 
 type ByClass = [Fingerprints; Class::ALL.len()];
 
+/// A sheet that rests on hosts' histories serves only a host that has had this version of the slots recalled since before that time.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Basis {
+    pub version: u64,
+    pub since: Instant,
+}
+
 #[derive(Debug)]
 pub(crate) struct Sheet {
+    pub basis: Option<Basis>,
+    /// The holds that every host is sent.
+    pub broad_held: [Fingerprints; Rank::ALL.len()],
     /// By place.
     fingerprints: Vec<Fingerprint>,
     /// The first place of each class, and then the end.
@@ -35,8 +46,12 @@ impl Sheet {
         }
         host_starts.push(found.len() as u32);
         let mut sheet = Self {
+            basis: None,
+            broad_held: Default::default(),
             fingerprints: asked.iter().map(|it| it.fingerprint).collect(),
-            class_starts: std::array::from_fn(|class| asked.partition_point(|it| (it.class as usize) < class) as u32),
+            class_starts: std::array::from_fn(|class| {
+                asked.partition_point(|it| (it.rank.class() as usize) < class) as u32
+            }),
             broad_places,
             broad: ByClass::default(),
             host_starts,
@@ -46,7 +61,7 @@ impl Sheet {
         sheet
     }
 
-    pub(crate) fn fingerprint(&self, place: u32) -> Fingerprint {
+    fn fingerprint(&self, place: u32) -> Fingerprint {
         self.fingerprints[place as usize]
     }
 

@@ -26,6 +26,13 @@ impl Watch {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Match {
+    pub fingerprint: Fingerprint,
+    pub batch: u64,
+    pub place: u32,
+}
+
 /// The table reads both ends of a hash.
 fn hash(fingerprint: Fingerprint) -> u64 {
     fingerprint.0 << PLACE_BITS ^ fingerprint.0
@@ -60,17 +67,22 @@ impl Watches {
         }
     }
 
-    /// The batch and the place of each watch on any of these.
-    pub(crate) fn matching(&self, notes: &[Fingerprint]) -> Vec<(u64, u32)> {
+    /// Each watch on any of these.
+    pub(crate) fn matching(&self, notes: &[Fingerprint]) -> Vec<Match> {
         let (mut found, word) = (Vec::new(), |&note: &Fingerprint| &self.sieve[word_of(&self.sieve, note)]);
         for some in notes.chunks(64).filter(|_| !self.table.is_empty()) {
             some.iter().map(word).for_each(fetch);
             for &note in some.iter().filter(|note| note.sieve_bits() & !word(note) == 0) {
                 let same = self.table.iter_hash(hash(note)).filter(|it| it.fingerprint() == note);
-                found.extend(same.map(|it| (it.batch, (it.placed % (1 << PLACE_BITS)) as u32)));
+                let place = |it: &Watch| (it.placed % (1 << PLACE_BITS)) as u32;
+                found.extend(same.map(|it| Match { fingerprint: note, batch: it.batch, place: place(it) }));
             }
         }
         found
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.table.len()
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -94,7 +106,8 @@ fn exactly_the_watches_that_have_not_ended_are_matched_as_they_turn_over() {
         watches.add(fingerprint(number), number, 7);
         number.checked_sub(700).into_iter().for_each(|ended| watches.remove(fingerprint(ended), ended, 7));
         if number % 50 == 0 {
-            let found = std::collections::BTreeSet::from_iter(watches.matching(&all));
+            let found =
+                std::collections::BTreeSet::from_iter(watches.matching(&all).iter().map(|it| (it.batch, it.place)));
             assert!(found.into_iter().eq((number.saturating_sub(699)..=number).map(|batch| (batch, 7))));
         }
     }

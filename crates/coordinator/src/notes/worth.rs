@@ -1,4 +1,4 @@
-//! Whether notes cost less than the fingerprints that they spare. journal/notes.md has the measurements.
+//! Whether notes cost less than the fingerprints that they spare. journal/notes-for-every-trace.md has the figures.
 
 use crate::time::{Instant, Micros, millis};
 
@@ -7,20 +7,29 @@ const PERIOD: Micros = millis(1000);
 const LOOKUP_IN_HOSTS: usize = 250;
 /// Fewer fingerprints a second cost too little to be worth a second mechanism.
 const FEWEST_SPARED: f64 = 1e6;
-/// Following begins when it would spare this many fingerprints for each note, and ends under half as many.
-const GAIN_TO_BEGIN: f64 = 3.0;
-/// Notes go on for a whole watch after the last narrowed round, so a short burst does not begin them.
+/// Each depth begins when following spares so many fingerprints for each note of the coordinator's own slots. At 2,000 hosts the
+/// default rate of triggers passes the first, so a storm finds the histories recalled already.
+const GAINS_TO_BEGIN: [f64; 2] = [1.0, 3.0];
+/// A depth ends under this share of its gain.
+const TO_GO_ON: f64 = 0.7;
+/// Following begins with every host's history, so a short burst does not begin it.
 const PERIODS_TO_BEGIN: u32 = 2;
-/// A pause in a storm does not end them.
+/// A pause in a storm does not end it.
 const PERIODS_TO_END: u32 = 10;
+
+/// The coordinator follows its own slots, and those that it would get first if their owners failed.
+pub(super) const STANDING_BY: usize = GAINS_TO_BEGIN.len();
 
 #[derive(Debug, Default)]
 pub(super) struct Worth {
     /// In this period: the traces that notes could have narrowed, and the visits of all slots that hosts have told of.
     pub traces: u64,
     pub visits: u64,
+    /// Those visits in the last period.
+    pub visits_per_s: u64,
     began_at: Instant,
-    pub is_worthwhile: bool,
+    /// It is worth following each slot on which the coordinator has one of so many highest claims.
+    pub depth: usize,
     /// The periods in a row that have spoken against that.
     dissent: u32,
 }
@@ -32,14 +41,14 @@ impl Worth {
             return false;
         }
         let spared = std::mem::take(&mut self.traces) as f64 * hosts.saturating_sub(LOOKUP_IN_HOSTS) as f64;
-        let needed = (std::mem::take(&mut self.visits) as f64 * share * GAIN_TO_BEGIN).max(FEWEST_SPARED);
-        let (pays, patience) = match self.is_worthwhile {
-            true => (spared >= needed / 2.0, PERIODS_TO_END),
-            false => (spared >= needed, PERIODS_TO_BEGIN),
-        };
-        self.dissent = if pays == self.is_worthwhile { 0 } else { self.dissent + 1 };
-        if self.dissent >= patience {
-            (self.is_worthwhile, self.dissent) = (pays, 0);
+        self.visits_per_s = std::mem::take(&mut self.visits);
+        let gain = spared / (self.visits_per_s as f64 * share).max(FEWEST_SPARED);
+        let pays =
+            |&(depth, needed): &(usize, f64)| gain >= if depth < self.depth { needed * TO_GO_ON } else { needed };
+        let depth = GAINS_TO_BEGIN.into_iter().enumerate().take_while(pays).count();
+        self.dissent = if depth == self.depth { 0 } else { self.dissent + 1 };
+        if self.dissent >= if depth > self.depth { PERIODS_TO_BEGIN } else { PERIODS_TO_END } {
+            (self.depth, self.dissent) = (depth, 0);
         }
         self.began_at = now;
         true
@@ -47,7 +56,7 @@ impl Worth {
 }
 
 #[test]
-fn only_a_lasting_storm_in_a_large_fleet_is_worth_following() {
+fn only_a_lasting_load_in_a_large_fleet_is_worth_following_and_only_a_storm_is_worth_standing_by() {
     let (mut worth, mut now) = (Worth::default(), Instant::START);
     let mut after = |seconds, hosts: u64, flagged_in_1000: u64| {
         for _ in 0..seconds {
@@ -55,9 +64,9 @@ fn only_a_lasting_storm_in_a_large_fleet_is_worth_following() {
             worth.traces = worth.visits / 12 / 6 * flagged_in_1000 / 1_000;
             assert!(worth.end_period(hosts as usize, 1.0 / 6.0, now));
         }
-        worth.is_worthwhile
+        worth.depth
     };
-    assert_eq!([after(60, 200, 1_000), after(60, 2_000, 1), after(60, 2_000, 11), after(1, 2_000, 50)], [false; 4]);
-    assert_eq!([after(1, 2_000, 50), after(5, 2_000, 0), after(5, 2_000, 1)], [true, true, false]);
-    assert!(after(2, 10_000, 11));
+    assert_eq!([after(60, 200, 1_000), after(60, 2_000, 1), after(60, 2_000, 5), after(1, 2_000, 50)], [0; 4]);
+    assert_eq!([after(1, 2_000, 50), after(5, 2_000, 0), after(5, 2_000, 1)], [2, 2, 0]);
+    assert_eq!([after(2, 2_000, 11), after(2, 2_000, 50), after(10, 2_000, 11)], [1, 2, 1]);
 }

@@ -69,7 +69,7 @@ pub struct Config {
     #[arg(long, env = "BACKTRAIL_ALL_CALLS_DIRECT")]
     pub all_calls_direct: bool,
     /// When hosts send a keyed hash of every trace ID, so that roll calls name a trace only to its own hosts.
-    #[arg(long, env = "BACKTRAIL_NOTES", value_enum, default_value_t)]
+    #[arg(long, env = "BACKTRAIL_NOTES", value_enum, default_value_t, hide = true)]
     pub notes: Following,
     #[command(flatten)]
     pub merger: MergerConfig,
@@ -175,7 +175,8 @@ async fn serve(config: &Config, node: Node, shutdown: &CancellationToken) -> any
         parts,
         lends_parts,
         ..Settings::default()
-    });
+    })
+    .reading_notes_in(&inbox.notes);
     let workers = Workers::start(if lends_parts { parts } else { 0 }, &inbox, &mut strain)?;
     let stop_driver = shutdown.child_token();
     let driver = Driver::new(core, Arc::clone(&inbox), lanes.clone(), store, node, stop_driver.clone());

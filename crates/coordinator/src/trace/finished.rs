@@ -201,7 +201,7 @@ impl Finished {
             ticket: Some(ticket),
             watched: Some(self.trace),
             standing: self.rolls.named,
-            unborn_at: None,
+            origin: None,
         }));
         self.rolls.enter(self.rolls.named, common);
         self.stage = Stage::Closing(common.now);

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use backtrail_model::version::Version;
-use backtrail_model::{Crumb, HostId, Rank, Refusal, TraceId, TriggerId};
+use backtrail_model::{Crumb, HostId, Rank, Refusal, Slot, TraceId, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{ManualOutcome, StoreRequest};
 
 use crate::admission::RENEW_HOLDS_EVERY;
 use crate::fleet::{Entrant, Fleet, RemoteClock, Revisit, Rounds};
 use crate::ids::HostIndex;
+use crate::notes::Origin;
 use crate::routes::Routes;
 use crate::rulings::{Concerned, Silent};
 use crate::settings::Settings;
@@ -103,7 +104,7 @@ impl<'a> Shared<'a> {
         self.output.effects.push(effect);
     }
 
-    /// Pins a trace on every host by its fingerprint. Returns when to do that again: soon at first, for the visits of a
+    /// Pins a trace by its fingerprint, on every host that may have it. Returns when to do that again: soon at first, for the visits of a
     /// request that is still running.
     pub(crate) fn hold(&mut self, trace: TraceId, rank: Rank, fired_at: Instant) -> Instant {
         let fingerprint = self.settings.cluster_key.fingerprint(trace);
@@ -113,7 +114,7 @@ impl<'a> Shared<'a> {
             ticket: None,
             watched: None,
             standing: None,
-            unborn_at: None,
+            origin: Some(Origin { slot: Slot::of(trace), unborn_at: None }),
         }));
         self.stats.held += 1;
         next_beat(self.now + (8 * (self.now - fired_at)).min(RENEW_HOLDS_EVERY), LONGEST_ROUND_INTERVAL)

@@ -14,6 +14,7 @@ mod full_store;
 mod giants;
 mod goodbyes;
 mod headlines;
+mod history;
 mod inventory;
 mod known_issues;
 mod lateness;

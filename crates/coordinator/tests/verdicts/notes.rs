@@ -9,28 +9,32 @@ use backtrail_wire::notes::Notes;
 
 use crate::rig::{Rig, TRACE, Via};
 
-fn followed() -> Rig {
-    let mut rig = Rig::on_defaults(4);
+pub fn followed() -> Rig {
+    followed_with(4, 4 << 20)
+}
+
+pub fn followed_with(hosts: usize, memory: u64) -> Rig {
+    let mut rig = Rig::on_defaults(hosts);
     rig.tier = Tier { version: 1, members: vec![(Identity::default(), 100)] }.into();
-    rig.replace_coordinator_with(Settings { notes: Following::Always, memory: 4 << 20, ..Settings::default() });
+    rig.replace_coordinator_with(Settings { notes: Following::Always, memory, ..Settings::default() });
     rig.run(3000);
     rig.trace = mark_trace_id(TRACE);
     rig
 }
 
-fn note(rig: &mut Rig, host: usize) {
+pub fn note(rig: &mut Rig, host: usize) {
     let fingerprints = [ClusterKey::default().fingerprint(rig.trace)].into_iter().collect();
     rig.send(host, ToCoordinator::Notes(Notes { fingerprints, ..Notes::default() }));
 }
 
 /// Hosts 0 and 1 serve a request. Returns its entry, and the trail of its message.
-fn request(rig: &mut Rig) -> (u64, String) {
+pub fn request(rig: &mut Rig) -> (u64, String) {
     let request = rig.pair(Via::Queue);
     (0..2).for_each(|host| note(rig, host));
     request
 }
 
-fn asked(rig: &Rig) -> Vec<usize> {
+pub fn asked(rig: &Rig) -> Vec<usize> {
     (0..4).filter(|&host| rig.hosts[host].rolls_heard > 0).collect()
 }
 
@@ -91,7 +95,7 @@ fn every_host_is_asked_unless_the_index_must_have_all_of_the_traces_notes() {
     }
     type Step = fn(&mut Rig);
     let cases: [(&str, Step, Step); 6] = [
-        ("an ID from outside", |rig| rig.trace = TRACE, |_| {}),
+        ("an ID from outside, before any history", |rig| rig.trace = TRACE, |_| {}),
         ("a stepped clock", |rig| rig.step_clock(0, 5_000_000), |_| {}),
         ("a late trigger", |_| {}, |rig| rig.run(12_000)),
         ("another's slot", |rig| give_slots_to(rig, "other"), |_| {}),
@@ -100,9 +104,9 @@ fn every_host_is_asked_unless_the_index_must_have_all_of_the_traces_notes() {
             "a full index",
             |_| {},
             |rig| {
-                let fingerprints = (0..200_000).map(Fingerprint).collect();
+                let fingerprints = (0..400_000).map(Fingerprint).collect();
                 rig.send(3, ToCoordinator::Notes(Notes { fingerprints, ..Notes::default() }));
-                rig.run(200);
+                rig.run(300);
             },
         ),
     ];
@@ -211,13 +215,28 @@ fn an_heir_names_the_trace_only_to_the_host_with_late_work() {
 }
 
 #[test]
-fn a_host_that_gets_a_stock_sdk_is_given_the_trace_to_watch_itself() {
-    for before in [|_: &mut Rig| {}, after_death] {
-        let mut rig = redelivered();
-        before(&mut rig);
-        rig.describe(3, |info| info.export_delay_ms = 5000);
-        rig.run(2000);
-        assert!(asked(&rig).contains(&3));
+fn a_stock_sdks_host_is_sent_the_trace_only_when_it_exports_a_span_of_it_even_long_after_the_watch() {
+    for (has_heir, exported_ms) in [(false, 10_000), (false, 600_000), (true, 10_000), (true, 270_000)] {
+        for is_new in [false, true] {
+            let mut rig = followed();
+            rig.describe(3, |info| info.export_delay_ms = if is_new { 0 } else { 5000 });
+            rig.run(100);
+            let (entry, _) = request(&mut rig);
+            rig.collect(0, 16_000);
+            if has_heir {
+                after_death(&mut rig);
+            }
+            rig.describe(3, |info| info.export_delay_ms = 5000);
+            rig.run(10_000);
+            assert_eq!(asked(&rig), [0, 1], "{has_heir} {exported_ms} {is_new}");
+            // With no later round in which to vouch for the watch, every host gets a last look.
+            rig.run(exported_ms - 10_000);
+            rig.hosts.iter_mut().for_each(|host| host.rolls_heard = 0);
+            rig.loose_span(3, entry, exported_ms);
+            note(&mut rig, 3);
+            rig.run(2000);
+            assert_eq!(asked(&rig), [3], "{has_heir} {exported_ms} {is_new}");
+        }
     }
 }
 

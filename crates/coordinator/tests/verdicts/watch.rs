@@ -86,6 +86,41 @@ fn an_heir_takes_a_last_look_at_a_declined_round_though_the_host_has_had_room_ev
 }
 
 #[test]
+fn late_work_that_a_host_has_overlooked_is_stored_or_leaves_a_doubt_however_late_the_host_is_heard() {
+    let mut wrong = Vec::new();
+    for case in 0..8 {
+        let [has_heir, is_unheard, forgets] = [1, 2, 4].map(|bit| case & bit != 0);
+        let mut rig = Rig::new(4);
+        let (entry, trail) = watched(&mut rig);
+        rig.run(10_000);
+        rig.visit(3, entry, &trail);
+        rig.hosts[3].overlooked_ms = Some(rig.now_ms);
+        if forgets {
+            (rig.hosts[3].records, rig.hosts[3].forgot_ms) = (Vec::new(), Some(rig.now_ms));
+        }
+        if has_heir {
+            rig.replace_coordinator();
+        }
+        if is_unheard {
+            rig.kill(3);
+            rig.run(100_000);
+            rig.start(3);
+            run_with_rounds(&mut rig, 2);
+        }
+        if has_heir {
+            rig.inherit(&[]);
+        }
+        run_with_rounds(&mut rig, 80);
+        let is_sound = match forgets {
+            true => rig.verdicts().pop().unwrap() == "2 spans, host-3 unverified",
+            false => rig.hosts[3].last_looks_heard > 0 || !has_heir && rig.hosts[3].since_heard_ms > Some(0),
+        };
+        wrong.extend((!is_sound).then_some([has_heir, is_unheard, forgets]));
+    }
+    assert_eq!(wrong, [[false; 3]; 0]);
+}
+
+#[test]
 fn a_declined_round_keeps_its_last_look_though_the_host_has_been_doubted_for_it() {
     let mut rig = Rig::new(4);
     rig.hosts[3].has_full_watch_table = true;

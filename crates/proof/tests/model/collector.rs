@@ -25,6 +25,8 @@ pub type PoolLosses = [u8; HOSTS];
 pub enum Input {
     Piece(usize, Piece, PoolLosses),
     Ask(Instant),
+    /// That roll call leaves out hosts whose records are all from before this time.
+    Reach(Instant),
     /// A roll call in which the trace only stands.
     Close(Instant),
     Answer {
@@ -63,6 +65,7 @@ pub struct Collector {
     now: Instant,
     pub roll: Option<RollCall>,
     named: Option<RollCall>,
+    reach: Option<Instant>,
     stored: Stored,
     /// The hosts of which the store is known to have a piece.
     is_stored: [bool; HOSTS],
@@ -94,6 +97,7 @@ impl Collector {
             now: Instant::START,
             roll: None,
             named: None,
+            reach: None,
             stored: Stored { born_at: TRIGGERED_AT, ..Stored::default() },
             is_stored: [false; HOSTS],
             is_unpinned: [false; HOSTS],
@@ -126,7 +130,11 @@ impl Collector {
             all_calls_direct: request.all_calls_direct,
             is_off_route: &is_off_route,
         };
-        case.judge(self.leads.iter())
+        let verdict = case.judge(self.leads.iter());
+        match self.reach.is_none_or(|reach| verdict.needs_nothing_before(reach)) {
+            true => verdict,
+            false => Case { roll: None, named: None, ..case }.judge(self.leads.iter()),
+        }
     }
 
     pub fn take(&mut self, input: Input, request: &Request, bug: Option<Bug>) {
@@ -134,9 +142,11 @@ impl Collector {
             Input::Piece(host, piece, pool_losses) => self.take_piece(host, piece, pool_losses, request, bug),
             Input::Ask(at) | Input::Close(at) => {
                 self.named = self.roll.take().filter(|_| input == Input::Close(at));
+                self.reach = self.reach.filter(|_| self.named.is_some());
                 let roster = (0..HOSTS - usize::from(bug == Some(Bug::RosterLacksAHost))).map(host_id);
                 (self.roll, self.now) = (Some(RollCall::new(at, roster)), at + Micros(1));
             }
+            Input::Reach(reach) => self.reach = Some(reach),
             Input::Answer { host, losses, is_hit, is_unpinned, has_nothing_new } => {
                 if is_hit && bug != Some(Bug::AnswerHidesRecords) {
                     self.is_unpinned[host] |= is_unpinned;

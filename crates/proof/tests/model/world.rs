@@ -9,6 +9,7 @@ use foldhash::HashMap;
 
 use crate::collector::{Collector, Input, PoolLosses, host_id};
 use crate::hosts::Host;
+use crate::notes::{NoteMove, Notebook};
 use crate::request::{HOSTS, Op, Records, Request, moment};
 use crate::{ANY, Bug, Scope};
 
@@ -29,8 +30,7 @@ pub struct State {
     is_collecting: bool,
     /// The hosts that have lost anything since the request began.
     pub is_harmed: [bool; HOSTS],
-    /// The index has or will get the note of every record after this time.
-    pub noted_after: Option<u8>,
+    pub notebook: Notebook,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,11 +53,7 @@ pub enum Move {
     Reconnect(usize),
     /// The host sends a piece that is already stored.
     Repeat(usize),
-    /// The coordinator begins to follow the trace's slot.
-    Follow,
-    Note(usize),
-    /// The index runs short of memory.
-    DropNotes,
+    Notes(NoteMove),
 }
 
 pub struct World {
@@ -127,13 +123,8 @@ impl World {
         let may_revise = may_seal && may_fail;
         moves.extend(may_seal.then_some(Move::Seal));
         moves.extend(may_revise.then_some(Move::SealUnheard));
-        moves.extend(
-            (self.scope.follows && state.noted_after.is_none() && state.roll_calls == 0).then_some(Move::Follow),
-        );
-        let has_notes = state.hosts.iter().any(|host| host.note.is_indexed);
-        moves.extend((may_fail && has_notes && state.roll_calls == 0).then_some(Move::DropNotes));
+        self.note_moves(state, state.roll_calls > 0, moves);
         for (index, host) in state.hosts.iter().enumerate() {
-            moves.extend(host.note.is_owed.then_some(Move::Note(index)));
             let is_awaited = collector.roll.as_ref().is_some_and(|roll| roll.awaits(host_id(index)));
             moves.extend(is_awaited.then_some(Move::Answer(index)));
             if host.losses.vanished_at.is_some() {
@@ -168,7 +159,7 @@ impl World {
                 let (index, records) = self.steps[usize::from(state.steps)];
                 (state.now, state.steps) = (moment(state.steps).0 as u8, state.steps + 1);
                 state.hosts[index].write(records & !dropped);
-                state.hosts[index].note.is_owed |= state.noted_after.is_some() && records != dropped;
+                state.hosts[index].note.is_owed |= state.notebook.noted_after.is_some() && records != dropped;
                 if dropped != 0 {
                     (state.hosts[index].losses.dropped_at, harm) = (Some(state.now), Some(index));
                 }
@@ -187,8 +178,8 @@ impl World {
                 let asked_at = backtrail_proof::Instant((state.now - 1).into());
                 let is_closing = self.scope.closes && state.roll_calls == 2;
                 self.tell(&mut state, if is_closing { Input::Close(asked_at) } else { Input::Ask(asked_at) });
-                if !is_closing {
-                    self.narrow(&mut state);
+                if !is_closing && let Some(reach) = self.narrow(&mut state) {
+                    self.tell(&mut state, Input::Reach(reach));
                 }
                 let prompt = (0..HOSTS).filter(|index| late >> index & 1 == 0);
                 return prompt.fold(state, |state, index| self.after(state, Move::Answer(index)));
@@ -220,15 +211,11 @@ impl World {
                 harm = Some(index);
             }
             Move::Forget(index) => state.hosts[index].forget(&self.request, self.bug),
-            Move::Follow => state.noted_after = Some(state.now),
-            Move::Note(index) => state.hosts[index].note.deliver(),
-            Move::DropNotes => {
-                state.hosts.iter_mut().for_each(|host| host.note.is_indexed = false);
-                state.noted_after =
-                    state.noted_after.filter(|_| self.bug == Some(Bug::IndexHidesItsDrop)).or(Some(state.now));
-                state.faults += 1;
-            }
+            Move::Notes(next) => self.move_notes(&mut state, next),
             Move::Reconnect(index) => {
+                if state.roll_calls == 0 {
+                    self.lose_old_notes(&mut state, index);
+                }
                 state.hosts[index].reconnect(self.bug);
                 state.faults += 1;
             }
@@ -241,8 +228,8 @@ impl World {
     }
 
     fn answer(&mut self, state: &mut State, index: usize) {
+        self.move_notes(state, NoteMove::Deliver(index));
         let host = &mut state.hosts[index];
-        host.note.deliver();
         let is_covered = std::mem::replace(&mut host.is_covered, self.scope.closes && state.roll_calls == 1);
         let mut has_alert = std::mem::take(&mut host.has_alert) && self.bug != Some(Bug::AlertIsLost);
         // A closing round names the trace to a host that has not answered the first.

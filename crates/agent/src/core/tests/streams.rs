@@ -140,6 +140,7 @@ fn a_roll_call_finds_held_and_evicted_traces_and_owns_up_to_losses() {
             is_crowded: false,
             dropped_links_at_ms: None,
             unstored_at_ms: None,
+            overlooked_at_ms: None,
             evicted: vec![1],
             stored: Vec::new(),
             cursors: Vec::new()

@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use super::{Inherited, Replay};
 use crate::fleet::{Fleet, Host};
 use crate::ids::HostIndex;
-use crate::notes::Watches;
+use crate::notes::{Watches, most_watched};
 use crate::rulings::{Lost, Rulings};
 use crate::time::{Instant, LONG_AGO, Micros, millis};
 
@@ -36,6 +36,8 @@ pub(super) struct Recalls {
     listed: usize,
     watches: Watches,
     slots: Slots,
+    /// The first batch whose watch has room to linger for a stock SDK's spans.
+    lingering_from: Option<usize>,
     /// The pools whose goodbye has been dealt with.
     goodbyes: HashSet<(HostId, Epoch)>,
 }
@@ -45,9 +47,10 @@ impl Inherited {
     pub(super) fn begin_recall(&mut self, host: &Host, answer: &RollAnswer, now: Instant) {
         let noted = answer.cursors.iter().filter_map(|cursor| {
             let until = host.clock.earliest(cursor.noted_until_ms?, now).instant();
-            self.batches[self.first_watched_at(until)..].iter().any(|it| it.sealer == cursor.sealer).then_some(until)
+            let watched = &self.batches[self.first_watched_at(until - host.linger())..];
+            watched.iter().any(|it| it.sealer == cursor.sealer).then_some(until)
         });
-        let recall = noted.min().filter(|_| !host.info.uncounted).map(|until| Recall {
+        let recall = noted.min().map(|until| Recall {
             read_until: until,
             settled_until: until,
             matched: Vec::new(),
@@ -94,23 +97,30 @@ impl Inherited {
         if is_asked || recall.matched.is_empty() && now - recall.asked_at < RECALL_EVERY {
             return;
         }
-        if host.info.uncounted {
-            // A stock SDK's span may come after the watch, so its host is sent the traces themselves.
-            fleet[index].replay = Replay::Unasked;
-            self.recalls.hosts.remove(&id);
-            return;
-        }
         let (mut call, since) = (RollCall::default(), recall.read_until);
         call.asked[0] = recall.matched.iter().map(|&trace| key.fingerprint(trace)).collect();
-        self.list_watches(since, key);
+        self.list_watches(self.first_watched_at(since), key);
+        if host.info.uncounted {
+            let with_room = self.recalls.lingering_from.unwrap_or_else(|| self.first_with_room_to_linger());
+            self.recalls.lingering_from = Some(with_room);
+            self.list_watches(self.first_watched_at(since - host.linger()).max(with_room), key);
+        }
         let since_ms = host.clock.remote_us(since, now) / 1000;
         call.recall = Some(Box::new(Wanted { slots: self.recalls.slots.clone(), since_ms }));
         let asked = Some((generation, self.call(fleet, index, call)));
         self.recalls.hosts.entry(id).and_modify(|recall| (recall.asked, recall.asked_at) = (asked, now));
     }
 
-    fn list_watches(&mut self, since: Instant, key: ClusterKey) {
-        let unlisted = self.first_watched_at(since)..self.batches.len() - self.recalls.listed;
+    fn first_with_room_to_linger(&self) -> usize {
+        let newest = self.batches.iter().rev().flat_map(|batch| &batch.traces).take(8 * Slot::COUNT);
+        let mut room = most_watched(newest.map(|&trace| Slot::of(trace)).collect::<Slots>().len());
+        let fits = |batch: &&super::Batch| room.checked_sub(batch.traces.len()).map(|left| room = left).is_some();
+        self.batches.len() - self.batches.iter().rev().take_while(fits).count()
+    }
+
+    /// Watches the traces of the batches from this place on.
+    fn list_watches(&mut self, first: usize, key: ClusterKey) {
+        let unlisted = first..self.batches.len() - self.recalls.listed;
         if unlisted.is_empty() {
             return;
         }
@@ -131,13 +141,13 @@ impl Inherited {
         // Only a collection can give the gap for what the host has evicted.
         self.doubted.extend(answer.evicted.iter().filter_map(|&place| recall.matched.get(place as usize)));
         let watches = self.recalls.watches.matching(&answer.recalled.to_vec()).into_iter();
-        recall.matched = watches.map(|(batch, place)| self.batches[batch as usize].traces[place as usize]).collect();
+        recall.matched = watches.map(|it| self.batches[it.batch as usize].traces[it.place as usize]).collect();
         recall.matched.sort_unstable();
         recall.matched.dedup();
         let unsettled_since = recall.settled_until;
         recall.settled_until = if recall.matched.is_empty() { recall.asked_at } else { recall.read_until };
         (recall.read_until, recall.asked) = (recall.asked_at, None);
-        if self.batches.last().is_none_or(|last| last.watched_until < recall.settled_until) {
+        if self.batches.last().is_none_or(|last| last.watched_until + host.linger() < recall.settled_until) {
             self.recalls.hosts.remove(&host.id);
         }
         let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| host.clock.latest(at_ms, now).instant());

@@ -36,6 +36,9 @@ pub struct Host {
     pub entries: Vec<(u64, u32)>,
     pub ancestry: Vec<ToHost>,
     pub is_paused: bool,
+    /// It knows no [`RollCall::noted_holds`].
+    pub is_old: bool,
+    pub horizon_ms: Option<u64>,
     pub heard_of: Vec<u64>,
     pub reported: Vec<u64>,
     pub lost_entries: Vec<backtrail_wire::in_flight::LostEntries>,
@@ -62,6 +65,8 @@ pub struct Host {
     pub(super) declined_ms: Option<u64>,
     /// It has room for new watches, but vouches for none.
     pub has_forgotten_endings: bool,
+    /// When it last may have overlooked late work.
+    pub overlooked_ms: Option<u64>,
     /// While there is a list, roll calls wait in it, as those of a long replay wait behind asks.
     pub holds_back_roll_calls: Option<Vec<ToAgent>>,
     pub is_short_of_pins: bool,
@@ -245,7 +250,11 @@ impl Rig {
         let is_inherited = ours.is_some() && call.round >= RollCall::INHERITED;
         host.replays_heard += usize::from(is_inherited && !call.is_last_look);
         host.last_looks_heard += usize::from(is_inherited && call.is_last_look);
-        let mut held = call.held.iter().flat_map(|batch| batch.to_vec());
+        let mut held = call
+            .held
+            .iter()
+            .chain(call.noted_holds.as_deref().into_iter().flatten().filter(|_| !host.is_old))
+            .flat_map(|batch| batch.to_vec());
         host.holds_heard += usize::from(held.any(|one| one == ClusterKey::default().fingerprint(self.trace)));
         let is_hit = match host.stream {
             Some((_, _, sent)) => sent < host.records.len(),
@@ -258,14 +267,16 @@ impl Rig {
         let evicted = place(is_hit && !is_stored && host.records.is_empty());
         host.cursors.extend(call.cursor);
         let (cursors, is_full) = (host.cursors.clone(), host.has_full_watch_table);
-        let (is_short_of_pins, has_kept_watches) = (host.is_short_of_pins, !is_full && !host.has_forgotten_endings);
+        let has_kept_accepted_watches =
+            !host.has_forgotten_endings && host.overlooked_ms.is_none_or(|ms| ms + 66_000 <= self.now_ms);
+        let (is_short_of_pins, has_kept_watches) = (host.is_short_of_pins, !is_full && has_kept_accepted_watches);
         let is_alerted = call.round < RollCall::INHERITED && std::mem::take(&mut host.has_alert) && !is_full;
         let alerts = is_alerted.then(|| ClusterKey::default().fingerprint(self.trace)).into_iter().collect();
         let recall = call.recall.iter().filter(|wanted| host.newest_ms >= Some(wanted.since_ms));
         let recalled = recall.map(|_| ClusterKey::default().fingerprint(self.trace)).collect();
         let declines = is_full && call.asked.iter().any(|batch| !batch.is_empty());
         host.declined_ms = declines.then_some(self.now_ms).or(host.declined_ms);
-        let (has_kept_accepted_watches, declined_at_ms) = (!host.has_forgotten_endings, host.declined_ms);
+        let (declined_at_ms, overlooked_at_ms) = (host.declined_ms, host.overlooked_ms);
         let (visits, is_crowded) = (host.visits_in_an_answer, host.is_crowded || is_short_of_pins);
         let (dropped_links_at_ms, unstored_at_ms) = (host.dropped_links_ms, host.unstored_ms);
         let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
@@ -286,6 +297,7 @@ impl Rig {
                 is_crowded,
                 dropped_links_at_ms,
                 unstored_at_ms,
+                overlooked_at_ms,
                 cursors,
                 evicted,
                 stored,

@@ -26,13 +26,14 @@ impl Rig {
             info,
             key_check,
             pool_made_at_ms,
-            horizon_ms: 60_000,
+            horizon_ms: self.hosts[host].horizon_ms.unwrap_or(60_000),
             stock_services,
             unfit: None,
             copy_ends_at_ms,
             lineage,
             keeps_stays: true,
             awaits_rules: self.hosts[host].awaits_rules,
+            takes_noted_holds: !self.hosts[host].is_old,
             rules_serial: self.hosts[host].rules_serial,
         };
         self.send(host, ToCoordinator::Hello(Box::new(hello)));
