@@ -136,6 +136,10 @@ impl Bulk {
         self.state.lock().resent
     }
 
+    pub fn has_free_turn(&self) -> bool {
+        self.turns.available_permits() > 0
+    }
+
     /// For how long the oldest call that has not arrived has been on its way, or waiting for its turn.
     pub fn backlog(&self) -> Duration {
         self.state.lock().in_transit.values().next().map_or(Duration::ZERO, Instant::elapsed)

@@ -63,6 +63,7 @@ pub struct StoreClient {
 
 struct Shared {
     view: Arc<View>,
+    zone: Option<Text>,
     inbox: Mutex<Vec<StoreRequest>>,
     wake: Notify,
     memos: memos::Memos,
@@ -93,6 +94,7 @@ impl StoreClient {
         let chunk_packers = cores.div_ceil(2).min(PACKS_IN_FLIGHT);
         let shared = Arc::new(Shared {
             view: View::start(Dialer::new(node.security.clone(), node.cluster_key), Viewer::Coordinator, stores),
+            zone: node.zone.as_deref().map(Text::from),
             inbox: Mutex::default(),
             wake: Notify::new(),
             memos: Default::default(),
@@ -120,7 +122,7 @@ impl StoreClient {
             true => shared.spawn(shared.clone().follow_name_holders(node.security.clone())),
             false => shared.spawn(shared.clone().dispatch()),
         }
-        shared.spawn(shared.clone().listen(node.name.as_str().into(), node.zone.as_deref().map(Text::from)));
+        shared.spawn(shared.clone().listen(node.name.as_str().into(), shared.zone.clone()));
         (Self { _stop: shared.view.stop.clone().drop_guard().into(), shared }, receiver)
     }
 
@@ -320,6 +322,11 @@ impl Shared {
 
     /// Tries until the shard answers, unless the pack has been damaged in this process's memory, and no leader would take it.
     async fn write_home(&self, shard: Group, pack: Bytes, entries: usize) -> Vec<SealResult> {
+        if let Some(zone) = &self.zone
+            && let Some(results) = self.view.write_through_gateway(shard, zone, &pack).await
+        {
+            return results;
+        }
         loop {
             if let Some(results) = self.ask(shard, &Request::Write(shard), Some(pack.clone())).await {
                 return results;

@@ -73,10 +73,15 @@ pub enum RequestOf<Inner> {
     /// From the fleet's leader, an `Option<Bytes>`: the store's MAC on a memo's testimony, unless it has no secret yet.
     #[serde(serialize_with = "Since::<12>::variant")]
     Endorse(Bytes),
+    /// As `Write`, but to a follower, which keeps the pack and passes it on to its leader.
+    #[serde(serialize_with = "Since::<12>::variant")]
+    PassOn(Group),
 }
 
 /// The cluster version from which [`RequestOf::Endorse`] is answered.
 pub const ENDORSES_SINCE: Version = Version(12);
+/// Likewise for [`RequestOf::PassOn`].
+pub const PASSES_ON_SINCE: Version = Version(12);
 
 /// A [`Sync`] as it is sent. In a storm the statuses list nearly a million triggers a second, so those go without names.
 #[derive(Debug, Serialize, Deserialize)]

@@ -142,6 +142,9 @@ pub enum Inner {
     /// A `Result<(), String>`, whose error is a refusal.
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     Mark((Group, Vec<TraceId>, backtrail_archive::Mark)),
+    /// As `Write`, from the follower at this address, which keeps the pack under this token.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Passed((Group, String, u64)),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -153,6 +156,10 @@ pub enum RaftRequest {
     PreVote(VoteRequest<Types>),
     Snapshot(Vote, Base),
     Transfer(TransferLeaderRequest<Types>),
+    /// As `Append`, with the place and token of each pack that is left out because the follower has passed it on.
+    /// The answer is an `Option`, which is `None` if the follower no longer has them all, and has done nothing.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    AppendKept((AppendEntriesRequest<Types>, Vec<(usize, u64)>)),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -28,12 +28,15 @@ fn are_most_slow(times: impl Iterator<Item = Duration>, took: Duration) -> bool 
 }
 
 impl Peer {
-    fn has_slow_path(&self) -> bool {
-        let mut since = self.slow_path_since.lock();
+    pub fn has_slow_path(&self) -> bool {
         if self.bulk.backlog() > SLOW {
-            *since = Some(Instant::now());
+            self.note_slow_path();
         }
-        since.is_some_and(|since| since.elapsed() < AVOIDED_FOR)
+        self.slow_path_since.lock().is_some_and(|since| since.elapsed() < AVOIDED_FOR)
+    }
+
+    pub(super) fn note_slow_path(&self) {
+        *self.slow_path_since.lock() = Some(Instant::now());
     }
 
     /// Zero if it has been sent no pack lately.
@@ -41,7 +44,7 @@ impl Peer {
         self.bulk.backlog().max(self.bulk.last_transit(SLOW))
     }
 
-    fn has_quick_path(&self) -> bool {
+    pub(super) fn has_quick_path(&self) -> bool {
         let longest = self.transit_time().max(self.round_trip());
         longest < SLOW / 8 && !self.has_slow_path() && !self.is_avoided()
     }

@@ -5,6 +5,7 @@ mod adoption;
 mod allegiance;
 mod commits;
 mod detour;
+mod gateway;
 mod peer;
 mod restore;
 
@@ -478,6 +479,7 @@ impl View {
                 }
                 [&peer.control, &peer.questions, &peer.extents].into_iter().for_each(Link::reset);
                 peer.bulk.reset_if_silent(asked);
+                peer.passing.reset_if_silent(asked);
                 peer.addressee.release_alias();
                 let mut seen = peer.seen.lock();
                 seen.refused = (kind == Some(ErrorKind::ConnectionRefused)).then(|| seen.refused.unwrap_or(asked));

@@ -57,6 +57,8 @@ pub struct Peer {
     /// For small calls, which never wait behind a pack.
     pub control: Link,
     pub(super) bulk: Bulk,
+    /// For the packs that a gateway passes on. Their answers wait for appends, so appends must not wait for them.
+    pub(super) passing: Bulk,
     /// For the API's questions and coordinators' reads, and for the bytes that the API reads.
     pub questions: Link,
     pub extents: Link,
@@ -118,7 +120,8 @@ impl Peer {
         }
         .into();
         let [questions, extents] = [(); _].map(|()| Link::new(&addressee, readers_dialer));
-        let (control, bulk) = (Link::new(&addressee, dialer), Bulk::new(&addressee, dialer));
+        let (control, [bulk, passing]) =
+            (Link::new(&addressee, dialer), [(); _].map(|()| Bulk::new(&addressee, dialer)));
         let (address, (catch_up, round_trips, slowness, lagging, slow_path_since)) =
             (addressee.address.clone(), <_>::default());
         Self {
@@ -127,6 +130,7 @@ impl Peer {
             addressee,
             control,
             bulk,
+            passing,
             questions,
             extents,
             catch_up,

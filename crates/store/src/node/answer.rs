@@ -70,6 +70,7 @@ impl Context {
                 Err(unavailable(format!("{} is not in the caller's cluster", self.name)))
             }
             Request::Write(shard) => plain(Box::pin(self.replica(shard)?.write(only(packs)?, None)).await?),
+            Request::PassOn(shard) => Box::pin(self.pass_on(shard, only(packs)?)).await,
             Request::WriteBody(shard) => plain(Box::pin(self.replica(shard)?.write_body(only(packs)?)).await?),
             Request::WriteHead(shard, body) => {
                 plain(Box::pin(self.replica(shard)?.write(only(packs)?, Some(body))).await?)
@@ -166,6 +167,7 @@ impl Context {
             Inner::UnmovedSince(shard) => plain(Box::pin(self.replica(shard)?.unmoved_since()).await?),
             Inner::HasObject(path) => plain(Box::pin(self.has_object(&path)).await?),
             Inner::Mark((shard, traces, mark)) => plain(Box::pin(self.replica(shard)?.mark(traces, mark)).await?),
+            Inner::Passed(passed) => plain(Box::pin(self.write_passed(passed, only(packs)?)).await?),
             Inner::Votes => plain(self.votes()),
             Inner::Absences { shard, traces, current } => plain(self.absences_here(shard, traces, current).await?),
             Inner::Barrier(group) => plain(self.replica(group)?.barrier().await?.index),

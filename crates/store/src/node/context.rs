@@ -73,6 +73,7 @@ pub struct Context {
     pub stopping: CancellationToken,
     pub view: Arc<View>,
     pub metrics: Metrics,
+    pub passing: super::passing::Passing,
     pub index_cache: Arc<lsm_tree::Cache>,
     replicas: RwLock<BTreeMap<Group, Arc<Replica>>>,
     /// The bytes in the data folder beside the logs as last measured, and [`SearchBytes::written`] just before that.
@@ -143,6 +144,7 @@ impl Context {
             parting: CancellationToken::new(),
             stopping: CancellationToken::new(),
             metrics: Metrics::new(&node.metrics),
+            passing: <_>::default(),
             index_cache: lsm_tree::Cache::with_capacity_bytes(INDEX_CACHE_BYTES).into(),
             replicas: <_>::default(),
             other_bytes: <_>::default(),

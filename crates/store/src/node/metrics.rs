@@ -11,6 +11,7 @@ pub struct Metrics {
     pub traces: IntCounter,
     pub pack_bytes: IntCounter,
     pub body_bytes: IntCounter,
+    pub spared_bytes: IntCounter,
     pub placed_traces: IntCounterVec,
     pub conflicts: IntCounter,
     pub refusals: IntCounterVec,
@@ -45,6 +46,10 @@ impl Metrics {
             pack_bytes: metrics.counter("pack_bytes_total", "Bytes of packs that this node committed as leader."),
             body_bytes: metrics
                 .counter("placed_bytes_total", "Bytes of packs that this node committed for other shards."),
+            spared_bytes: metrics.counter(
+                "spared_bytes_total",
+                "Bytes of packs that this node passed on to their leader, and so was not sent back.",
+            ),
             placed_traces: metrics.counter_vec("placed_traces_total", placed, &["shard"]),
             conflicts: metrics.counter("conflicts_total", "Seals that lost to another."),
             refusals: metrics.counter_vec("refused_writes_total", refusals, &["class", "reason"]),

@@ -14,6 +14,7 @@ pub mod mandate;
 mod members;
 mod metrics;
 mod notes;
+mod passing;
 mod priors;
 pub mod proxy;
 mod readers;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use backtrail_api::Unavailable;
 use bytes::Bytes;
-use futures::future::{BoxFuture, ready};
+use futures::future::{BoxFuture, OptionFuture, ready};
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
 use openraft::alias::SnapshotOf;
@@ -153,7 +153,18 @@ impl Client {
         mut request: AppendEntriesRequest<Types>,
         may_overtake: bool,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let packs = packs(&mut request.entries).map(std::mem::take).chain(may_overtake.then(Bytes::new)).collect();
+        let packs =
+            Vec::from_iter(packs(&mut request.entries).map(std::mem::take).chain(may_overtake.then(Bytes::new)));
+        let token_of = |pack| self.context.passing.token_of(&self.peer.address, pack);
+        let kept = Vec::from_iter(packs.iter().enumerate().filter_map(|(place, pack)| Some((place, token_of(pack)?))));
+        if !kept.is_empty() {
+            let mut others = packs.clone();
+            kept.iter().for_each(|&(place, _)| others[place] = Bytes::new());
+            let answer: Option<Appended> = self.call(RaftRequest::AppendKept((request.clone(), kept)), others).await?;
+            if let Some(appended) = answer {
+                return Ok(appended.into());
+            }
+        }
         Ok(self.call::<Appended>(RaftRequest::Append(request), packs).await?.into())
     }
 }
@@ -227,18 +238,10 @@ impl Replica {
     async fn handle(&self, request: RaftRequest, beside: Vec<Bytes>) -> Result<Message, Unavailable> {
         let raft = self.raft()?;
         match request {
-            RaftRequest::Append(mut request) => {
-                self.check_generation(&request.vote)?;
-                let mut beside = beside.into_iter();
-                packs(&mut request.entries).zip(&mut beside).for_each(|(place, pack)| *place = pack);
-                if self.lacks_room_for(&request) {
-                    return Err(self.problem("has a full disk"));
-                }
-                if beside.next().is_some() {
-                    let waiting = timeout(OVERTAKEN_PATIENCE, self.wait_until_appended(request.prev_log_id));
-                    waiting.await.map_err(|_| self.problem("still lacks the entries before these"))?;
-                }
-                self.reply(raft.append_entries(request).await.map(Appended::from))
+            RaftRequest::Append(request) => Ok(Message::answer(self.append_packs(request, beside).await?, [])),
+            RaftRequest::AppendKept((request, kept)) => {
+                let appending = self.with_kept(beside, &kept).map(|beside| self.append_packs(request, beside));
+                Ok(Message::answer(OptionFuture::from(appending).await.transpose()?, []))
             }
             RaftRequest::Vote(request) | RaftRequest::PreVote(request) if request.last_log_id < self.least_backed() => {
                 Err(self.problem("may have acknowledged entries that the candidate lacks"))
@@ -254,6 +257,33 @@ impl Replica {
             }
             RaftRequest::Transfer(request) => self.reply(raft.handle_transfer_leader(request).await),
         }
+    }
+
+    /// Puts the packs that this node has kept in their places. `None` if it lacks one.
+    fn with_kept(&self, mut beside: Vec<Bytes>, kept: &[(usize, u64)]) -> Option<Vec<Bytes>> {
+        for &(place, token) in kept {
+            *beside.get_mut(place)? = self.context.passing.take(token)?;
+        }
+        self.context.metrics.spared_bytes.inc_by(kept.iter().map(|&(place, _)| beside[place].len() as u64).sum());
+        Some(beside)
+    }
+
+    async fn append_packs(
+        &self,
+        mut request: AppendEntriesRequest<Types>,
+        beside: Vec<Bytes>,
+    ) -> Result<Appended, Unavailable> {
+        self.check_generation(&request.vote)?;
+        let mut beside = beside.into_iter();
+        packs(&mut request.entries).zip(&mut beside).for_each(|(place, pack)| *place = pack);
+        if self.lacks_room_for(&request) {
+            return Err(self.problem("has a full disk"));
+        }
+        if beside.next().is_some() {
+            let waiting = timeout(OVERTAKEN_PATIENCE, self.wait_until_appended(request.prev_log_id));
+            waiting.await.map_err(|_| self.problem("still lacks the entries before these"))?;
+        }
+        self.raft()?.append_entries(request).await.map(Appended::from).map_err(|error| self.problem(error))
     }
 
     fn lacks_room_for(&self, request: &AppendEntriesRequest<Types>) -> bool {

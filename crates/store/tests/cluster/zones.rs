@@ -1,12 +1,15 @@
 //! Store nodes in zones.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use backtrail_node::NodeConfig;
 use backtrail_store::admin::Action;
 use backtrail_store::{Config, Zones};
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, SHARDS, until};
+use crate::writer::Writer;
 
 fn impatient(config: &mut Config) {
     config.rebuild_after = Duration::from_secs(2);
@@ -165,4 +168,60 @@ async fn no_zone_is_called_safe_to_lose_if_a_node_that_would_be_left_has_no_room
     .await;
     let zones = cluster.account().await["zones"].take();
     assert!(zones[0]["groups_stalled"] != 0 && zones[1]["groups_stalled"] != 0, "{zones}");
+}
+
+/// Three nodes, and coordinators in the zone of the first, which has passed a pack on and was not sent it back.
+async fn start_with_gateway() -> (Cluster, Writer) {
+    let cluster = start("abc", |_| {}).await;
+    let config = NodeConfig { zone: Some("a".into()), ..NodeConfig::default() };
+    let mut writer = Writer::with_config(&cluster.addresses(), &config);
+    until("a pack is spared", async || {
+        writer.store(100).await;
+        cluster.metric(0, "spared_bytes_total").await > 0
+    })
+    .await;
+    (cluster, writer)
+}
+
+#[tokio::test]
+async fn a_follower_is_not_sent_the_packs_that_it_passed_on_and_has_them_all_the_same() {
+    let (mut cluster, mut writer) = start_with_gateway().await;
+    writer.store(100).await;
+    cluster.settle().await;
+    assert_eq!(cluster.total("spared_bytes_total").await, cluster.metric(0, "spared_bytes_total").await);
+    cluster.check(&[0], &writer.stored).await;
+    assert_eq!(cluster.total("repairs_total").await, 0);
+    let sent = writer.send(100);
+    cluster.crash(0).await;
+    writer.collect(sent).await;
+    cluster.check(&[1, 2], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn packs_that_do_not_reach_their_gateway_go_straight_to_their_leader() {
+    let (cluster, mut writer) = start_with_gateway().await;
+    *cluster.stores[0].faults.holds_pieces_with.lock().unwrap() = Some(b"PassOn".to_vec());
+    until("a pack is held", async || {
+        writer.store(100).await;
+        cluster.stores[0].faults.has_held.load(Relaxed)
+    })
+    .await;
+    cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_has_forgotten_a_pack_is_sent_it_whole() {
+    let (cluster, mut writer) = start_with_gateway().await;
+    let faults = &cluster.stores[0].faults;
+    *faults.holds_pieces_with.lock().unwrap() = Some(b"AppendKept".to_vec());
+    until("an append is held", async || {
+        writer.store(100).await;
+        faults.has_held.load(Relaxed)
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    *faults.holds_pieces_with.lock().unwrap() = None;
+    cluster.settle().await;
+    cluster.check(&[0], &writer.stored).await;
+    assert_eq!(cluster.total("repairs_total").await, 0);
 }
