@@ -225,10 +225,12 @@ impl NoteWriter {
         let words = (hashes.len() / 4).next_power_of_two();
         self.seen.clear();
         self.seen.resize(words, 0);
-        for &hash in hashes {
-            self.seen[(hash >> 6) as usize & (words - 1)] |= 1 << (hash & 63);
-        }
-        self.seen.iter().map(|word| word.count_ones() as usize).sum()
+        let seen = &mut self.seen[..words];
+        let is_new = |&&hash: &&u64| {
+            let (word, bit) = (&mut seen[(hash >> 6) as usize & (words - 1)], 1 << (hash & 63));
+            std::mem::replace(word, *word | bit) & bit == 0
+        };
+        hashes.iter().filter(is_new).count()
     }
 }
 

@@ -10,7 +10,7 @@ use crate::note::NoteWriter;
 use crate::origin::Upcoming;
 use crate::{Effort, Entry, Location, Part, directory};
 
-/// A block is closed once its items [weigh](Item::weight) this much: 22 usual traces, or 15 that have no templates.
+/// A block is closed once its items [weigh](Item::weight) this much: 38 usual traces, or 15 that have no templates.
 const BLOCK_BYTES: usize = 496 << 10;
 
 /// Something to pack.
@@ -33,9 +33,9 @@ impl<'a> Item<'a> {
         self.spans().size() + self.seal().map_or(0, |seal| 256 + seal.skeleton.len() + 64 * seal.gaps.len())
     }
 
-    /// What the item adds to the time that its block takes to open. Bytes that are in no template cost more.
+    /// What the item adds to the time that its block takes to open. Bytes that are in a template cost less.
     fn weight(self) -> usize {
-        self.size() + self.spans().held_len() / 2
+        self.size() - self.spans().size() * 2 / 3 + self.spans().held_len() * 7 / 6
     }
 
     pub(crate) fn trace(self) -> TraceId {

@@ -4,9 +4,10 @@ use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError, Weak};
 
 use backtrail_model::fetch::fetch;
 use backtrail_model::proto::write_varint;
-use backtrail_model::record::Malformed;
-use backtrail_rules::is_status_key;
-use backtrail_span::{SlotRef, Template, tag, take_sized};
+use backtrail_model::record::{Malformed, take};
+use backtrail_rules::{bears_on_outcome, has_failed, is_status_key};
+use backtrail_span::group::Fixed;
+use backtrail_span::{Places, SlotRef, Template, tag, take_sized};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -48,17 +49,41 @@ pub struct Prepared {
     pub layout: Arc<Layout>,
     /// Templates that differ only in how their values begin share it, and are one template in a block.
     identity: Arc<[u8]>,
-    /// The content of each constant field, and then the prefixes, each after its length. A usual template has them inline,
+    /// The content of each constant field, after its xxh3 and length, and then the prefixes, each after its length. A usual template has them inline,
     /// since each further allocation would cost its spans a miss in the TLB.
-    texts: SmallVec<[u8; 208]>,
+    texts: SmallVec<[u8; 232]>,
     constants_len: u32,
     /// The hashes of its constants' terms, but for endpoints, which depend on the service.
     pub terms: SmallVec<[u64; 3]>,
     /// The xxh3 of each constant name. Only a malformed span has several.
     pub names: SmallVec<[u64; 2]>,
-    pub may_fail: bool,
+    outcome: Outcome,
     /// Most templates are never needed in this form, which takes more memory than all the rest.
     whole: OnceLock<Box<Template>>,
+}
+
+/// How a template's spans show whether they have failed.
+#[derive(Debug)]
+enum Outcome {
+    /// Only in its constants, so the first span tells for all.
+    Shared(OnceLock<bool>),
+    InValues,
+}
+
+impl Outcome {
+    fn of(template: &Template) -> Self {
+        let is_constant = |places| {
+            template
+                .slots()
+                .enumerate()
+                .all(|(place, slot)| !slot.has_rest || Places::with(places, place) != Some(places))
+        };
+        match template.outcome_places(bears_on_outcome) {
+            _ if !template.may_tell_outcome(is_status_key) => Self::Shared(false.into()),
+            Some(places) if is_constant(places) => Self::Shared(OnceLock::new()),
+            _ => Self::InValues,
+        }
+    }
 }
 
 /// The texts in `bytes`, each of which follows its length.
@@ -90,12 +115,16 @@ impl Prepared {
             texts.extend_from_slice(constant_of(field));
             texts
         };
-        let constants = layout.constants.iter().fold(Vec::with_capacity(template.as_bytes().len()), append);
+        let append_hashed = |mut texts: Vec<u8>, field: &Field| {
+            texts.extend(xxh3_64(constant_of(field)).to_le_bytes());
+            append(texts, field)
+        };
+        let constants = layout.constants.iter().fold(Vec::with_capacity(template.as_bytes().len()), append_hashed);
         let identity = shared_bytes(&[&Arc::as_ptr(&layout).addr().to_ne_bytes()[..], &constants].concat());
         let constants_len = constants.len() as u32;
         let texts = layout.variables.iter().filter(|field| tag::has_length(field.tag)).fold(constants, append);
-        let (may_fail, whole) = (template.may_tell_outcome(is_status_key), OnceLock::new());
-        Self { layout, identity, texts: SmallVec::from_slice(&texts), constants_len, terms, names, may_fail, whole }
+        let (outcome, whole) = (Outcome::of(template), OnceLock::new());
+        Self { layout, identity, texts: SmallVec::from_slice(&texts), constants_len, terms, names, outcome, whole }
     }
 
     fn layout_of(template: &Template) -> Arc<Layout> {
@@ -112,7 +141,7 @@ impl Prepared {
         self.layout.template.slots().zip(&self.layout.varies).map(move |(slot, &varies)| {
             let constant = match varies {
                 _ if !slot.role.has_content() => None,
-                0 => constants.next(),
+                0 => constants.next().map(|(constant, _)| constant),
                 _ if tag::has_length(slot.tag) => prefixes.next(),
                 _ => None,
             };
@@ -130,10 +159,14 @@ impl Prepared {
         Arc::as_ptr(&self.identity).addr()
     }
 
-    /// The content of each of the layout's constant fields.
+    /// The content of each of the layout's constant fields, and its xxh3.
     #[inline(always)]
-    pub fn constants(&self) -> impl Iterator<Item = &[u8]> {
-        texts(&self.texts[..self.constants_len as usize])
+    pub fn constants(&self) -> impl Iterator<Item = (&[u8], u64)> {
+        let mut rest = &self.texts[..self.constants_len as usize];
+        std::iter::from_fn(move || {
+            let hash = u64::from_le_bytes(take(&mut rest)?);
+            Some((take_sized(&mut rest)?, hash))
+        })
     }
 
     /// The start of each variable field that has a length, each after its length.
@@ -142,11 +175,23 @@ impl Prepared {
         &self.texts[self.constants_len as usize..]
     }
 
+    /// Whether the span with these values has failed. `None` if they turn out not to fit.
+    #[inline(always)]
+    pub fn has_failed(&self, (fixed, values): (Fixed, &[u8]), scratch: &mut Vec<u8>) -> Option<bool> {
+        let shared = if let Outcome::Shared(shared) = &self.outcome { Some(shared) } else { None };
+        shared.and_then(OnceLock::get).copied().or_else(|| {
+            scratch.clear();
+            fixed.decode(self.template(), values, scratch).ok()?;
+            let has_failed = has_failed(scratch);
+            Some(shared.map_or(has_failed, |shared| *shared.get_or_init(|| has_failed)))
+        })
+    }
+
     pub fn fetch_parts(&self) {
         if self.texts.spilled() {
             fetch(&self.texts[..]);
         }
-        self.whole.get().inspect(|&whole| fetch(&**whole));
+        self.whole.get().filter(|_| matches!(self.outcome, Outcome::InValues)).inspect(|&whole| fetch(&**whole));
     }
 }
 

@@ -476,6 +476,36 @@ fn compact_spans_come_back_as_they_were_and_have_the_same_filters() {
     }
 }
 
+/// A template's first span tells for all only where no value can change whether a span has failed.
+#[test]
+fn spans_of_one_template_are_found_as_failed_only_if_they_have() {
+    let text = |key: &[u8], text: &str| attribute(key, &field(1, Value::Bytes(text.as_bytes())));
+    let integer = |key: &[u8], number| attribute(key, &field(3, Value::Varint(number)));
+    let status = |code| field(15, Value::Bytes(&field(3, Value::Varint(code))));
+    let exception = field(11, Value::Bytes(&field(2, Value::Bytes(b"exception"))));
+    let shapes: [&dyn Fn(u64) -> Vec<u8>; 6] = [
+        &|number| [integer(b"n", number), status(2)].concat(),
+        &|number| [integer(b"n", number), status(1)].concat(),
+        &|number| status(number % 3),
+        &|number| integer(b"http.response.status_code", 200 + number * 37 % 400),
+        &|number| {
+            [text(b"outcome", "CLIENT_ERROR"), integer(b"status", 400 + number), text(b"error.type", "E")].concat()
+        },
+        &|number| [field(6, Value::Varint(1 + number % 3)), exception.clone()].concat(),
+    ];
+    for shape in shapes {
+        let (mut link, ids) = (Compactor::default(), [2, 4].map(|id| field(id, Value::Bytes(&[id as u8; 8]))).concat());
+        let spans = |number| field(2, Value::Bytes(&[ids.clone(), shape(number)].concat())).into();
+        let group = |number| SpanGroup { source: Source::default().into(), count: 1, bytes: spans(number) };
+        let plain = Vec::from_iter((1..100).map(|number| seal(number, vec![group(number)])));
+        let compact =
+            Vec::from_iter((1..100).map(|number| seal(number, SpanBuffer::from_iter([link.compact(&group(number))]))));
+        let (_, last) = compact[98].spans.groups().next().unwrap();
+        assert!(backtrail_span::group::spans(last).all(|span| span.template.is_some()));
+        check_spans_and_notes(&compact, &plain);
+    }
+}
+
 /// A pack of `packed` has the spans and outlines of `plain`, and filters of exactly their terms.
 fn check_spans_and_notes(packed: &[Seal], plain: &[Seal]) {
     let pack = Packer::default().pack(&items(packed), Effort::Small);

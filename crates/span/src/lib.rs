@@ -33,7 +33,7 @@ mod template;
 mod text;
 
 pub use definition::Definer;
-pub use field::{Role, tag, take_number, take_sized};
+pub use field::{Role, same, tag, take_number, take_sized};
 pub use learner::Learner;
 pub use outline::timing;
 pub use plan::{Layout, Plan, Planned, Plans};

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use backtrail_model::proto::write_varint;
+use backtrail_span::same;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::code;
 use crate::spans::common_len;
 use crate::{number, words};
 
-const SLOTS: usize = 1 << 13;
+const SLOTS: usize = 1 << 14;
 /// A string is also found by this many of its first bytes: statements and URLs start alike and end differently.
 const PREFIX: usize = 32;
 
@@ -51,19 +52,42 @@ impl Strings {
         self.slots.fill(0);
     }
 
+    /// Writes a string whose xxh3 is `hash`.
+    #[inline(always)]
+    pub fn write(&mut self, (text, hash): (&[u8], u64), shape: &mut Vec<u8>, noise: &mut Vec<u8>) {
+        if !self.write_known(text, hash, shape) {
+            let start = self.bytes.len();
+            self.bytes.extend_from_slice(text);
+            self.write_new(start, hash, shape, noise);
+        }
+    }
+
     /// Writes the string that has been appended to `bytes` from `start` on, and returns its xxh3.
     #[inline(never)]
-    pub fn write(&mut self, start: usize, shape: &mut Vec<u8>, noise: &mut Vec<u8>) -> u64 {
-        let (earlier, text) = self.bytes.split_at(start);
-        let hash = xxh3_64(text);
-        let number = self.slots[slot_of(hash)];
-        let is_same =
-            |known: &Known| known.hash == hash as u32 && earlier[known.start as usize..][..known.len as usize] == *text;
-        if self.known.get(number as usize).is_some_and(is_same) {
-            write_varint(shape, code::KNOWN_STRING + 2 * u64::from(number));
-            self.bytes.truncate(start);
-            return hash;
+    pub fn write_last(&mut self, start: usize, shape: &mut Vec<u8>, noise: &mut Vec<u8>) -> u64 {
+        let hash = xxh3_64(&self.bytes[start..]);
+        match self.write_known(&self.bytes[start..], hash, shape) {
+            true => self.bytes.truncate(start),
+            false => self.write_new(start, hash, shape, noise),
         }
+        hash
+    }
+
+    /// Returns false, and writes nothing, if the block lacks the string.
+    #[inline(always)]
+    fn write_known(&self, text: &[u8], hash: u64, shape: &mut Vec<u8>) -> bool {
+        let number = self.slots[slot_of(hash)];
+        let known = self.known.get(number as usize).filter(|known| known.hash == hash as u32);
+        let is_known = known.is_some_and(|known| same(&self.bytes[known.start as usize..][..known.len as usize], text));
+        if is_known {
+            write_varint(shape, code::KNOWN_STRING + 2 * u64::from(number));
+        }
+        is_known
+    }
+
+    #[inline(never)]
+    fn write_new(&mut self, start: usize, hash: u64, shape: &mut Vec<u8>, noise: &mut Vec<u8>) {
+        let text = &self.bytes[start..];
         let prefix_hash = text.first_chunk::<PREFIX>().map(|prefix| !xxh3_64(prefix));
         let (start, len) = (start as u32, text.len() as u32);
         let new = Known { start, len, hash: hash as u32, prefix_hash: prefix_hash.unwrap_or(0) as u32 };
@@ -78,7 +102,6 @@ impl Strings {
         self.new_text.extend((kept < len).then_some(start + kept..start + len));
         self.slots[slot_of(hash)] = self.known.len() as u32;
         self.known.push(new);
-        hash
     }
 
     /// An earlier string that begins as the new one does, and how many bytes they share.

@@ -4,10 +4,10 @@ use std::collections::hash_map::Entry;
 
 use backtrail_model::fetch::fetch;
 use backtrail_model::proto::{read_varint, write_varint};
-use backtrail_rules::has_failed;
 use backtrail_span::group::Fixed;
 use backtrail_span::{Text, tag, take_number, take_sized, unzigzag};
 use foldhash::HashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::code;
 use super::layout::{Field, Kind, Layout};
@@ -102,7 +102,7 @@ impl RowWriter {
     ) -> Option<u64> {
         self.template(template, terms);
         for &name in &template.names {
-            terms.extend(origin.services().iter().map(|&service| term::endpoint_hash(service, name)));
+            origin.services().iter().for_each(|&service| terms.push(term::endpoint_hash(service, name)));
         }
         let (layout, mut prefixes, values) = (&*template.layout, template.prefixes(), &mut &*all_values);
         let duration = unzigzag(read_varint(values)?);
@@ -117,10 +117,8 @@ impl RowWriter {
                 Kind::EventTime => self.time(values)?,
             }
         }
-        if template.may_fail {
-            self.otlp.clear();
-            fixed.decode(template.template(), all_values, &mut self.otlp).ok()?;
-            terms.extend(has_failed(&self.otlp).then(|| term::FAILED.hash()));
+        if template.has_failed((fixed, all_values), &mut self.otlp)? {
+            terms.push(term::FAILED.hash());
         }
         values.is_empty().then_some(duration)
     }
@@ -130,14 +128,14 @@ impl RowWriter {
         let count = self.templates.len() as u32;
         let (number, entry) = self.templates.entry(template.identity()).or_insert((count, 0));
         if std::mem::replace(entry, self.entry) != self.entry {
-            terms.extend_from_slice(&template.terms);
+            template.terms.iter().for_each(|&term| terms.push(term));
         }
         if *number < count {
             return write_varint(&mut self.shape, code::KNOWN_TEMPLATE + u64::from(*number));
         }
         self.shape.push(code::NEW_TEMPLATE as u8);
         self.layout(&template.layout);
-        template.constants().for_each(|constant| self.string(constant));
+        template.constants().for_each(|constant| self.strings.write(constant, &mut self.shape, &mut self.noise.bytes));
     }
 
     #[inline(always)]
@@ -154,11 +152,9 @@ impl RowWriter {
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn string(&mut self, text: &[u8]) {
-        let start = self.strings.bytes.len();
-        self.strings.bytes.extend_from_slice(text);
-        self.strings.write(start, &mut self.shape, &mut self.noise.bytes);
+        self.strings.write((text, xxh3_64(text)), &mut self.shape, &mut self.noise.bytes);
     }
 
     #[inline(always)]
@@ -217,7 +213,7 @@ impl RowWriter {
             }
             write_varint(&mut self.shape, header);
         } else {
-            let hash = self.strings.write(start, &mut self.shape, &mut self.noise.bytes);
+            let hash = self.strings.write_last(start, &mut self.shape, &mut self.noise.bytes);
             terms.extend((field.kind == Kind::Text).then(|| field.key.with_hashed_text(hash)));
         }
         Some(())

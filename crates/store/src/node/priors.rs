@@ -16,7 +16,7 @@ use crate::shard::{self, History};
 use crate::{blocking, unavailable};
 
 /// All of a node's calls together hold this many bytes of blocks. After an overload the coordinators want tens of
-/// thousands of traces at once, each from a block of about 120 kB.
+/// thousands of traces at once, each from a block of about 160 kB.
 pub(super) const BLOCK_BYTES: usize = 48 << 20;
 /// Once an answer has this many bytes of skeletons, its other traces are left to be asked for again.
 const AMPLE_BYTES: usize = 16 << 20;
