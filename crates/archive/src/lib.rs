@@ -16,6 +16,7 @@
 mod bucket;
 mod card;
 mod erase;
+mod groups;
 mod http;
 mod location;
 mod manifest;

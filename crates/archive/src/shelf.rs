@@ -8,6 +8,7 @@ use backtrail_model::{Category, TraceId};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::groups::Groups;
 use crate::{Bucket, Card, Error, Listing, Manifest, Name, Part, Prefix, decode};
 
 const DOWNLOADS_AT_ONCE: usize = 16;
@@ -61,6 +62,7 @@ pub struct Shelf {
     pub manifest: Manifest,
     /// In the manifest's order.
     pub parts: Vec<Part>,
+    groups: Groups,
 }
 
 impl Shelf {
@@ -85,8 +87,9 @@ impl Shelf {
         };
         let opening = stream::iter(Vec::from_iter(manifest.parts.iter().cloned().map(open)));
         let is_kept = |part: &Result<Part, Error>| !part.as_ref().is_err_and(|it| it.is_expiry(&expired_before_us));
-        let parts = opening.buffered(DOWNLOADS_AT_ONCE).filter(|part| ready(is_kept(part))).try_collect().await?;
-        Ok(Self { name: Some(name), manifest, parts })
+        let parts: Vec<_> =
+            opening.buffered(DOWNLOADS_AT_ONCE).filter(|part| ready(is_kept(part))).try_collect().await?;
+        Ok(Self { name: Some(name), manifest, groups: self.groups.succeeded_by(&parts), parts })
     }
 
     pub fn part(&self, number: u32) -> Option<&Part> {
@@ -95,13 +98,18 @@ impl Shelf {
 
     /// Whether a part of stored traces has the trace's fingerprint.
     pub fn may_hold(&self, trace: TraceId) -> bool {
-        self.parts.iter().any(|part| part.listing.class.is_some() && part.may_hold(trace))
+        self.holders(trace, false).next().is_some()
+    }
+
+    fn holders(&self, trace: TraceId, refusals: bool) -> impl Iterator<Item = &Part> {
+        let parts = self.groups.places(trace).map(|place| &self.parts[place]);
+        parts.filter(move |part| part.listing.class.is_none() == refusals && part.may_hold(trace))
     }
 
     /// The trace's cards, oldest first, each with its part's number. With `refusals` they are those that have no seal.
     pub async fn cards(&self, trace: TraceId, refusals: bool) -> Result<Vec<(u32, Card)>, Error> {
         let mut cards = Vec::new();
-        for part in self.parts.iter().filter(|part| part.listing.class.is_none() == refusals && part.may_hold(trace)) {
+        for part in Vec::from_iter(self.holders(trace, refusals)) {
             cards.extend(part.card(trace).await?.map(|card| (part.listing.number, card)));
         }
         // A kept trace's part is made anew when the rest of it expires, and so may follow that of a sequel.

@@ -14,8 +14,8 @@ use crate::{Card, Entry, Error, Folder, Listing, Prefix, encode, terms};
 /// Entries are packed whenever so many bytes of them wait, which bounds the memory for a giant trace.
 const PACK_BYTES: usize = 8 << 20;
 
-/// Three times the log's. A larger block saves little more, and a read opens all of it (journal/moving-to-a-bucket.md).
-const BLOCK_BYTES: usize = 1536 << 10;
+/// As OTLP: about 45 usual traces. A larger block saves little more, and a read opens all of it (journal/moving-to-a-bucket.md).
+const BLOCK_BYTES: usize = 896 << 10;
 
 /// An entry that has been given to a [`PartWriter`], and has yet to be given a place in a [`Card`].
 #[derive(Clone, Copy, Debug)]

@@ -149,3 +149,24 @@ async fn erasing_empties_only_the_deleted_traces_under_every_manifest_that_names
         }
     }
 }
+
+#[tokio::test]
+async fn a_shelf_finds_each_trace_as_its_parts_come_and_go() {
+    let (folder, _dir) = node(&(Arc::new(InMemory::new()) as _));
+    let (seals, mut parts, mut shelf) = (corpus::storm(200, 4, 150), Vec::new(), Shelf::default());
+    for (seal, number) in seals.chunks(1).zip(1..) {
+        parts.push(Listing { number, ..upload(&folder, seal).await });
+    }
+    // The last has parts whose numbers were those of others, as after a rollback.
+    let renumbered = Vec::from_iter(parts[100..].iter().zip(1..).map(|(it, number)| Listing { number, ..it.clone() }));
+    for (held, listed) in
+        [(0..10, &parts[..10]), (0..140, &parts[..140]), (30..150, &parts[30..]), (100..150, &renumbered)]
+    {
+        let manifest = encode(Version::NEWEST, &Manifest { parts: listed.into(), ..Manifest::default() });
+        let name = folder.put(Prefix::at(1, 0), manifest.into()).await.unwrap();
+        shelf = shelf.succeeded_by((name, 0), &folder, |_| 0).await.unwrap();
+        for (place, seal) in seals.iter().enumerate() {
+            assert_eq!(shelf.cards(seal.trace, false).await.unwrap().len(), usize::from(held.contains(&place)));
+        }
+    }
+}

@@ -80,7 +80,7 @@ impl<'a> Item<'a> {
 pub struct Packer {
     /// The cluster version, which chooses the packs' format.
     pub version: Version,
-    /// In place of [`BLOCK_BYTES`].
+    /// If it is given, a block is closed by its size as OTLP, at so many bytes.
     pub block_bytes: Option<usize>,
     block_writer: BlockWriter,
     note_writer: NoteWriter,
@@ -99,7 +99,7 @@ impl Packer {
         self.notes.clear();
         self.blocks.clear();
         while !items.is_empty() {
-            let count = next_block(items, self.block_bytes.unwrap_or(BLOCK_BYTES));
+            let count = next_block(items, self.block_bytes);
             let (block, notes_len) = (items.split_off(..count).unwrap_or_default(), self.notes.len());
             if self.add_block(block, Some(Upcoming::of(block)), effort).is_none() {
                 self.notes.truncate(notes_len);
@@ -127,13 +127,13 @@ impl Packer {
 
 /// How many of the items go into the next block. A large item gets a block to itself, so that reading
 /// a small trace never means decompressing a large one.
-fn next_block(items: &[Item<'_>], block_bytes: usize) -> usize {
-    let mut filled = 0;
+fn next_block(items: &[Item<'_>], otlp_bytes: Option<usize>) -> usize {
+    let (block_bytes, mut filled) = (otlp_bytes.unwrap_or(BLOCK_BYTES), 0);
     for (place, item) in items.iter().enumerate() {
         // Each of these needs the one before it to have come.
         items.get(place + 8).and_then(|item| item.seal()).inspect(|&seal| fetch(seal));
         items.get(place + 4).inspect(|item| item.spans().fetch_heads());
-        let size = item.weight();
+        let size = if otlp_bytes.is_some() { item.size() } else { item.weight() };
         if filled >= block_bytes || (place > 0 && size >= block_bytes) {
             return place;
         }

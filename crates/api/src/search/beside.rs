@@ -29,13 +29,22 @@ impl Api {
         let count = async { Ok(if is_for_errors { self.count_undecided(bounds, terms).await } else { Value::Null }) };
         let (mut answer, undecided) = futures::try_join!(answer, count)?;
         answer["undecided"] = undecided;
-        answer["expired_before"] = json!(self.expiry_after(*bounds.active_unix_ns.start()));
+        answer["expired_before"] = json!(self.class_expiry_after(bounds.class, *bounds.active_unix_ns.start()));
         Ok(answer)
     }
 
     /// The time before which traces have expired, if it is later than this one.
     pub(crate) fn expiry_after(&self, unix_ns: u64) -> Option<String> {
-        let expired_before_us = self.store.expired_before_unix_us();
+        self.class_expiry_after(None, unix_ns)
+    }
+
+    fn class_expiry_after(&self, class: Option<Category>, unix_ns: u64) -> Option<String> {
+        let shorter_by = class.map(|class| {
+            let retentions = self.store.retentions();
+            retentions.into_iter().max().unwrap_or_default() - retentions[class as usize]
+        });
+        let longest_us = Some(self.store.expired_before_unix_us()).filter(|&unix_us| unix_us > 0)?;
+        let expired_before_us = longest_us.saturating_add(shorter_by.unwrap_or_default().as_micros() as u64);
         (unix_ns / 1000 < expired_before_us).then(|| time_us(expired_before_us))
     }
 

@@ -18,7 +18,7 @@ use super::shard::Candidate;
 use crate::{Revision, Unavailable};
 
 /// A scan begins with one part, which often fills a page, and takes four times as many at each step, up to this.
-const MOST_AT_ONCE: usize = 32;
+const MOST_AT_ONCE: usize = 64;
 /// Each condition has a bit. Any further ones are left to the read that confirms a candidate.
 const MOST_CONDITIONS: usize = 31;
 

@@ -148,10 +148,23 @@ impl Replica {
     }
 
     /// Keeps the shelf current for as long as the replica is open, also while it has no quorum.
-    pub(super) async fn keep_shelf<Never>(&self) -> Never {
+    pub(super) async fn keep_shelf<Never>(self: &Arc<Self>) -> Never {
         // A move that the saved index has is not applied again.
         self.context.has_moved.fetch_or(self.last_move().is_some() || !self.marks().is_empty(), Relaxed);
-        let Some(folder) = self.folder() else { return std::future::pending().await };
+        let replica = self.clone();
+        self.on_buckets_threads(async move { replica.follow_moves().await }).await
+    }
+
+    /// Without a bucket it does nothing.
+    async fn on_buckets_threads<Never>(&self, work: impl Future<Output = ()> + Send + 'static) -> Never {
+        if let Some(settings) = &self.context.bucket {
+            backtrail_node::joined(AbortOnDropHandle::new(settings.threads.spawn(work)).await).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn follow_moves(&self) {
+        let Some(folder) = self.folder() else { return };
         let mut applied = self.applied.subscribe();
         loop {
             let is_outdated = |_: &_| self.last_move().map(|(_, it)| it.manifest) != self.shelving.shelf.borrow().name;
@@ -165,15 +178,9 @@ impl Replica {
 
     /// Does a leader's work in the bucket whenever this replica leads.
     pub(super) async fn tend_bucket<Never>(self: &Arc<Self>) -> Never {
-        if let Some(settings) = &self.context.bucket {
-            let replica = self.clone();
-            let work = async move {
-                let this = &replica;
-                tokio::join!(this.keep_moving(), this.keep_erasing(), this.keep_publishing());
-            };
-            backtrail_node::joined(AbortOnDropHandle::new(settings.threads.spawn(work)).await).await;
-        }
-        std::future::pending().await
+        let this = self.clone();
+        let work = async move { _ = tokio::join!(this.keep_moving(), this.keep_erasing(), this.keep_publishing()) };
+        self.on_buckets_threads(work).await
     }
 
     async fn keep_moving(self: &Arc<Self>) {

@@ -10,6 +10,19 @@ use super::{DAY_S, HOUR_S, Rig};
 use crate::harness::{files, until};
 
 impl Rig {
+    /// Has a manual trigger refused, and waits until the first shard has filed that.
+    pub(super) async fn refuse(&mut self) -> TraceId {
+        let refused = TraceId::from(0x5f0c_1e7a_9b3d_4c2e_8a6f_0b1d_2c3e_4f50);
+        self.cluster.trigger(0, refused).await;
+        let StoreReply::Sync(synced) = self.writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
+        let outcome = ManualOutcome::Refused(RefusalReason::NotFound);
+        let manual_outcomes = synced.manual.iter().map(|pending| (pending.trigger.id, outcome)).collect();
+        self.writer.ask(StoreRequest::Sync(Sync { manual_outcomes, ..Default::default() }.into())).await;
+        let has_it = |log| std::fs::read(log).is_ok_and(|bytes| bytes.windows(16).any(|window| window == refused.0));
+        until("the shard has the refusal", async || self.cluster.logs(0, 0).into_iter().any(has_it)).await;
+        refused
+    }
+
     pub(super) async fn count_objects(&self, class: &str) -> usize {
         self.objects.all().await.iter().filter(|(path, _)| path.parts().nth(1).unwrap().as_ref() == class).count()
     }
@@ -22,14 +35,7 @@ impl Rig {
 #[tokio::test]
 async fn a_refusal_lasts_as_long_as_a_trace_and_a_moved_trace_then_reads_expired() {
     let mut rig = Rig::start(1, 1).await;
-    let refused = TraceId::from(0x5f0c_1e7a_9b3d_4c2e_8a6f_0b1d_2c3e_4f50);
-    rig.cluster.trigger(0, refused).await;
-    let StoreReply::Sync(synced) = rig.writer.ask(StoreRequest::Sync(Box::default())).await else { panic!() };
-    let outcome = ManualOutcome::Refused(RefusalReason::NotFound);
-    let manual_outcomes = synced.manual.iter().map(|pending| (pending.trigger.id, outcome)).collect();
-    rig.writer.ask(StoreRequest::Sync(Sync { manual_outcomes, ..Default::default() }.into())).await;
-    let has_it = |log| std::fs::read(log).is_ok_and(|bytes| bytes.windows(16).any(|window| window == refused.0));
-    until("the shard has the refusal", async || rig.cluster.logs(0, 0).into_iter().any(has_it)).await;
+    let refused = rig.refuse().await;
     let old = rig.store(1).await[0];
     rig.move_all(1).await;
     rig.until_off_the_disks().await;
@@ -73,6 +79,10 @@ async fn a_majority_shortens_one_class_and_its_objects_are_then_deleted() {
     shorten(&mut rig, (leader + 1) % 3, 0).await;
     rig.until_expired(slow).await;
     assert_eq!(rig.found(0, "").await, [young, worsened]);
+    for (class, is_past_its_retention) in [("slow", true), ("error", false)] {
+        let answer = rig.cluster.answer(0, &format!("/api/v1/traces?start=10d&class={class}")).await.1;
+        assert_eq!(answer["expired_before"].is_string(), is_past_its_retention);
+    }
     assert_eq!(rig.cluster.read(0, worsened, "1").await, Ok(vec!["3".into()]));
     rig.skip(HOUR_S);
     until("its objects are deleted", async || rig.count_objects("slow").await == 0).await;

@@ -3,6 +3,7 @@
 mod answers;
 mod expiry;
 mod faults;
+mod known_limits;
 mod marks;
 mod objects;
 mod restoring;
