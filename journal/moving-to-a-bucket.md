@@ -85,16 +85,22 @@ revision. It is a model of the steps, and shares no code with them. It takes Raf
 
 From `cargo test -p backtrail-archive --test parts -- --nocapture`: 1,500 traces of the lab's storm, as OTLP.
 
-| Bytes a trace | |
-| --- | --- |
-| A pack with its filters, one copy of three | 5,200 |
-| A part with its cards and term index, the only copy | 5,026 |
-| Its guide, which each replica also keeps | 9 |
+| Bytes a trace, each change after the one above | Blocks | Terms | With cards and guides |
+| --- | --- | --- | --- |
+| A pack with its filters, one copy of three | | | 5,200 |
+| A part with the log's blocks, and terms as varints | 3,871 | 1,074 | 5,044 |
+| Terms as Rice codes, with 9 spare bits of fingerprint | 3,871 | 617 | 4,587 |
+| **Blocks of about 45 traces** | 3,632 | 617 | 4,347 |
+| Not taken: about 90 | 3,520 | 617 | 4,235 |
+| Not taken: about 250 | 3,408 | 617 | 4,123 |
 
-That misses the target of 4,000. A part's blocks are still the log's size, about 15 traces, and are written from OTLP. An earlier trial got
-3,020 B for the blocks alone, with 250 traces a block and zstd 9. Blocks that large first need a cache of opened blocks that outlives a request.
+A real store that moved 37,638 traces of the lab's storm, 1,570 to a part, wrote 4,091 B for each. Both figures miss the target of 4,000, and leave out each replica's guides and index keys. A full part should take about 130 B more, since its places are longer.
+Larger blocks were not taken, because a search that reads every candidate goes through all shards by time. It needs a block open for each shard and class, and 24 of the present ones nearly fill a request's cache.
 
-A read by ID takes two requests to the bucket, one after the other, which a test counts. No latency, rate of moving, storm or rebuild was measured.
+That move took 0.8 ms of CPU a trace in a build with debug checks, which were about a third of the profile. A shard moves on one core, and gets 1,375 traces/s at the default rate. So it would keep up with little to spare.
+
+A read by ID takes two requests to the bucket, one after the other, which a test counts. A filter for each 64 parts spares it a search of every guide.
+The lab's `stores-killed` and `storm-timeouts` passed with traces moving after 3 s. No storm was compared with and without a bucket, and no rebuild or long search was measured.
 
 ## What failed
 
@@ -104,10 +110,11 @@ A read by ID takes two requests to the bucket, one after the other, which a test
   to answer. A missing object now counts as expired if its hour is past the retention. That goes by the clock alone, since after a restore the time since the backup counts as none.
 - **After a restart, a trace that was stored after a restore had `maybe_lost_revisions`.** The restore's date was taken from `Moved` only as that entry was applied, and a saved
   index spares a replica that. The test that compares answers showed it.
-
 - **Late work was dropped.** Every store test passed, but the lab's `outliving-horizon` and `queues` failed with `--move-after 1s`. A coordinator finds no prior for a moved trace, and drops
   work that has no trigger of its own. The design had assumed that it would seal a sequel. With the default hour that needs a long request or a store outage, after which every trace is due at once.
   So a trace now moves only after two quiet minutes in which its shard had a leader. That does not cover a visit that hangs for an hour and then ends.
+- **A folder that was not mounted was made anew,** and took moves that were gone once the real one was back. Nodes on one machine all saw the wrong folder, so the check by most voters passed. Hence the marker file.
+- **A deleted trace's later spans showed as a draft.** Coordinators know nothing of marks, so the API now asks the shard before it shows a draft.
 
 ## What is not built
 
@@ -115,7 +122,7 @@ A read by ID takes two requests to the bucket, one after the other, which a test
 2. **The ID lists do not scale.** A replica holds every guide in memory. The log's index also keeps each moved key for two retentions, and a rebuild copies those, which takes hours at the default rate.
    Merge guides into sorted files with a checksum for each page, keep them after their parts expire, and let the index forget moved keys. The moved decrees are all in memory too, and a kept trace keeps every later one.
 3. **The manifest is written whole at each move,** at about 130 B a part. At the default rate a shard moves every 20 s, so a month's manifest would be 50 MB. Store closed runs of listings as objects of their own.
-4. **Searches of many parts.** Each part costs one request for each term, 32 parts at a time. Merge the pages of terms by hour and by day, and put counts of kinds in the manifest.
+4. **Searches of many parts.** Each part costs one request for each term, 64 parts at a time. Merge the pages of terms by hour and by day, and put counts of kinds in the manifest.
    One damaged part ends its shard's search at that time, and the answer says so.
 5. **The ledger.** A moved refusal is not overturned by a later commit. Its card would need the whole `Filed`, and the tally would then wait for the bucket.
 6. A ruling on a trace that has left the log is not forwarded. A lone node that was rolled back hands over only its log, and says so. A trace whose chunk was lost with the start of a restored log reads `expired` after a move, not `maybe_lost`.

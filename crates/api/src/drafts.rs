@@ -21,10 +21,12 @@ pub(crate) fn is_wanted(params: &mut Params) -> Result<bool, Failure> {
 }
 
 impl Api {
-    /// `None` if the trace is stored, or no coordinator gives a draft of it in time.
+    /// `None` if the trace is stored or deleted, or no coordinator gives a draft of it in time.
     pub(crate) async fn draft(&self, trace: TraceId) -> Result<Option<Opened>, Unavailable> {
         let reader = self.reader();
-        if !reader.revisions(&[trace]).await.remove(0)?.is_empty() {
+        if !reader.revisions(&[trace]).await.remove(0)?.is_empty()
+            || reader.deletions(&[trace]).await.remove(0)?.is_some()
+        {
             return Ok(None);
         }
         let answers = self.store.ask_coordinators(tagged::encode(&DraftQuestion::Read(trace)).into(), READ_PATIENCE);

@@ -142,6 +142,18 @@ impl Reader {
         self.by_shard(traces, ask).await
     }
 
+    /// When each trace was deleted, if it was. Coordinators know nothing of that, and go on collecting its later spans.
+    pub async fn deletions(&self, traces: &[TraceId]) -> Vec<Result<Option<u64>, Unavailable>> {
+        let Some(moved) = self.store.moved() else { return vec![Ok(None); traces.len()] };
+        let ask = |shard, traces: Vec<TraceId>| async move {
+            match moved.deletions(shard, &traces).await {
+                Ok(all) => all.into_iter().map(Ok).collect(),
+                Err(problem) => vec![Err(problem); traces.len()],
+            }
+        };
+        self.by_shard(traces, ask).await
+    }
+
     /// Each trace's revisions, or why it has none.
     pub async fn look_up(&self, traces: &[TraceId], wanted: Wanted) -> Vec<Result<Vec<Revision>, Failure>> {
         self.by_shard(traces, |shard, traces| self.look_up_in(shard, traces, wanted)).await
@@ -174,7 +186,10 @@ impl Reader {
             return found;
         }
         let absent: Vec<_> = places.iter().map(|&place| traces[place]).collect();
-        let absences = self.store.absences(shard, &absent).await;
+        let (mut absences, deletions) = tokio::join!(self.store.absences(shard, &absent), self.deletions(&absent));
+        for (absence, deletion) in absences.iter_mut().flatten().zip(deletions) {
+            deletion.into_iter().flatten().for_each(|unix_us| *absence = Absence::Deleted(unix_us));
+        }
         // A trace that commits between the two questions is no longer pending, and must not pass for unknown.
         let again = self.revisions_for(shard, &absent, wanted);
         let (again, names) = tokio::join!(again, self.refusers(absences.as_deref().unwrap_or_default()));

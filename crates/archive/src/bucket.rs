@@ -19,6 +19,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 const PATIENCE: Duration = Duration::from_secs(2);
 const LEAST_BYTES_PER_S: f64 = 4e6;
 pub(crate) const LISTING_PATIENCE: Duration = Duration::from_secs(60);
+/// See [`crate::Location::attach`].
+pub(crate) const MARKER: &str = "backtrail-bucket";
 const HOUR_US: u64 = 3_600_000_000;
 const CACHE_BYTES: u64 = 64 << 20;
 const USUAL_CACHED_BYTES: u64 = 32 << 10;
@@ -167,6 +169,7 @@ impl<K> Weighter<K, Bytes> for Len {
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) objects: Arc<dyn ObjectStore>,
+    pub(crate) needs_marker: bool,
     /// By object, offset and length. It holds only bytes that have passed their check.
     cache: Arc<Cache<(Name, u32, u64), Bytes, Len>>,
 }
@@ -187,18 +190,31 @@ async fn within<T>(name: Name, len: u64, request: impl Future<Output = object_st
 impl Bucket {
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
         let cache = Cache::with_weighter((CACHE_BYTES / USUAL_CACHED_BYTES) as usize, CACHE_BYTES, Len);
-        Self { objects, cache: cache.into() }
+        Self { objects, needs_marker: false, cache: cache.into() }
+    }
+
+    /// It comes before each write, and before anything is concluded from an object's absence.
+    pub(crate) async fn check_mounted(&self) -> Result<(), Error> {
+        let advice =
+            || format!("its folder lacks the file {MARKER}: mount it, or make that file if the folder is lost");
+        (!self.needs_marker || self.finds(MARKER).await?).then_some(()).ok_or_else(|| Error::Failed(advice()))
     }
 
     /// Returns once the bucket has given the same bytes back.
     pub async fn put(&self, prefix: Prefix, content: Bytes) -> Result<Name, Error> {
         let name = Name::of(prefix, &content);
+        self.check_mounted().await?;
         timed(name.len, self.objects.put(&name.path(), content.into())).await??;
-        self.get(name).await.map(|_| name)
+        self.get(name).await?;
+        self.check_mounted().await.map(|()| name)
     }
 
     pub async fn get(&self, name: Name) -> Result<Bytes, Error> {
-        let content = within(name, name.len, async { self.objects.get(&name.path()).await?.bytes().await }).await?;
+        let content = within(name, name.len, async { self.objects.get(&name.path()).await?.bytes().await }).await;
+        if let Err(Error::Missing(_)) = content {
+            self.check_mounted().await?;
+        }
+        let content = content?;
         if name.fits(&content) { Ok(content) } else { Err(Error::Damaged(name)) }
     }
 

@@ -73,6 +73,7 @@ impl Bucket {
     /// Erases the traces from all of these owners' parts, also from those of failed moves, which no shelf names. An object that
     /// fails does not hold up the rest.
     pub async fn erase(&self, owners: &[u64], shelf: &Shelf, deleted: &Wanted, version: Version) -> Result<(), Error> {
+        self.check_mounted().await?;
         let mut is_affected = HashMap::new();
         for part in &shelf.parts {
             is_affected.insert(part.listing.guide.path(), false);
@@ -94,7 +95,7 @@ impl Bucket {
                 outcome = outcome.and(erasing.await);
             }
         }
-        outcome
+        outcome.and(self.check_mounted().await)
     }
 
     /// `None` unless the object is a part's data.

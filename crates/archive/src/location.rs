@@ -1,6 +1,7 @@
 //! Where a bucket is, and how to reach it.
 
 use std::fmt;
+use std::fs::File;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -14,6 +15,8 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 
+use crate::Bucket;
+use crate::bucket::MARKER;
 use crate::http::Connector;
 
 const FORMS: &str = "give s3://NAME/PREFIX or file:///PATH";
@@ -69,13 +72,31 @@ impl Location {
         self.open_with(std::env::vars_os().filter_map(is_text).collect())
     }
 
+    /// The bucket for a node, which keeps a note in a folder of its own.
+    ///
+    /// A folder that is not mounted would take writes like any other, and lose them once it is. So a node marks the folder when it
+    /// is first given it, and never again, and writes only while the mark is there.
+    pub fn attach(&self, own: &std::path::Path) -> anyhow::Result<Bucket> {
+        let mut bucket = Bucket::new(self.open()?);
+        let Self::Folder(path) = self else { return Ok(bucket) };
+        let note = own.join("folder");
+        if std::fs::read_to_string(&note).ok() != Some(self.to_string()) {
+            let make = |dir| std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
+            let marked = make(&**path).and_then(|()| File::create(path.join(MARKER))?.sync_all());
+            marked.and_then(|()| File::open(path)?.sync_all()).with_context(|| format!("cannot write to {self}"))?;
+            // A full disk must not keep the node from starting.
+            make(own).and_then(|()| std::fs::write(note, self.to_string())).ok();
+        }
+        bucket.needs_marker = true;
+        Ok(bucket)
+    }
+
     pub fn open_with(&self, variables: Vec<(String, String)>) -> anyhow::Result<Arc<dyn ObjectStore>> {
         Ok(match self {
             Self::S3 { name, prefix } => Arc::new(PrefixStore::new(s3(name, variables)?, prefix.clone())),
             Self::Folder(path) => {
-                let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
-                made.with_context(|| format!("cannot make {}", path.display()))?;
-                Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true).with_automatic_cleanup(true))
+                let files = LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true);
+                Arc::new(PrefixStore::new(files, Path::from_absolute_path(path)?))
             }
             Self::Open(objects) => objects.clone(),
         })

@@ -13,6 +13,7 @@ use crate::{Bucket, Error, encode};
 
 impl Bucket {
     pub async fn write_record(&self, path: &str, version: Version, value: &impl Serialize) -> Result<(), Error> {
+        self.check_mounted().await?;
         let mut content = encode(version, value);
         content.extend(xxh3_64(&content).to_le_bytes());
         timed(content.len() as u64, self.objects.put(&path.into(), content.into())).await??;
@@ -35,11 +36,17 @@ impl Bucket {
 
     /// The paths of all objects under the folder.
     pub async fn list(&self, folder: &str) -> Result<Vec<String>, Error> {
+        self.check_mounted().await?;
         let paths = self.objects.list(Some(&folder.into())).map_ok(|object| object.location.to_string()).try_collect();
         Ok(tokio::time::timeout(LISTING_PATIENCE, paths).await.map_err(|_| Error::Silent)??)
     }
 
     pub async fn has(&self, path: &str) -> Result<bool, Error> {
+        self.check_mounted().await?;
+        self.finds(path).await
+    }
+
+    pub(crate) async fn finds(&self, path: &str) -> Result<bool, Error> {
         match timed(0, self.objects.head(&Path::from(path))).await? {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             found => Ok(found.map(|_| true)?),

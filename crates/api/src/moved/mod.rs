@@ -37,6 +37,9 @@ pub trait MovedTraces: Send + Sync {
     /// The local replica's.
     fn marks(&self, shard: u32) -> Result<Arc<Marks>, Unavailable>;
 
+    /// For each of these traces of one shard, when it was deleted, from a replica that is known to be current.
+    async fn deletions(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Option<u64>>, Unavailable>;
+
     /// Commits the mark for these traces of one shard. The inner error is a refusal.
     async fn mark(&self, shard: u32, traces: Vec<TraceId>, mark: Mark) -> Result<Result<(), String>, Unavailable>;
 }

@@ -157,8 +157,12 @@ impl Api {
         found.sort_unstable_by_key(|&(key, _)| Reverse(key));
         // A coordinator may not know yet that the trace is stored. A shard that cannot say leaves its drafts in the list.
         let traces: Vec<TraceId> = found.iter().map(|(key, _)| key.trace).collect();
-        let mut revisions = tokio::time::timeout(PATIENCE, reader.revisions(&traces)).await.into_iter().flatten();
-        found.retain(|_| !matches!(revisions.next(), Some(Ok(stored)) if !stored.is_empty()));
+        let asking = async { tokio::join!(reader.revisions(&traces), reader.deletions(&traces)) };
+        let (revisions, deletions) = tokio::time::timeout(PATIENCE, asking).await.unwrap_or_default();
+        let mut known = revisions.into_iter().zip(deletions).map(|(revisions, deletion)| {
+            revisions.is_ok_and(|stored| !stored.is_empty()) || deletion.is_ok_and(|time| time.is_some())
+        });
+        found.retain(|_| known.next() != Some(true));
         let summary = |(key, (evidence, matched)): (Key, (_, Option<_>))| {
             let mut summary = Summary::of(&reader.open_draft(key.trace, evidence, Vec::new()));
             summary.matched = matched.map(matching::to_json);

@@ -26,6 +26,14 @@ fn on_call_keeps_and_deletes_traces_that_have_moved_and_each_change_is_audited()
     says(&["delete", &deleted], "Deleted trace");
     says(&["trace", &deleted], "was deleted at");
     says(&["keep", &deleted], "was deleted at");
+    // Its coordinator has a draft of this one for some seconds more.
+    let fresh = up.failing_request();
+    eventually(|| up.ask(&["delete", &fresh]));
+    for _ in 0..5 {
+        says(&["trace", &fresh, "--draft"], "was deleted at");
+        assert!(!up.ask(&["search", "--attribute", "parcel.to=atlantis"]).unwrap().contains(&fresh));
+        std::thread::sleep(std::time::Duration::from_millis(300));
+    }
     says(&["search", "--delete"], "give a condition");
     says(&["search", "--attribute", "parcel.to=atlantis", "--delete", "--json"], &matched);
     says(&["trace", &matched], "was deleted at");

@@ -21,6 +21,7 @@ use crate::agreement::{Agreement, micros};
 use crate::protocol::{Inner, Request};
 use crate::raft::Group;
 use crate::rpc::Message;
+use crate::shard::History;
 use crate::{Config, unavailable};
 
 pub struct NodeBucket {
@@ -53,7 +54,7 @@ impl NodeBucket {
             return Ok(None);
         };
         Ok(Some(Self {
-            bucket: Bucket::new(location.open().context("--bucket")?),
+            bucket: location.attach(&config.data_dir.join("bucket")).context("--bucket")?,
             location: location.to_string(),
             move_after: config.move_after.max(config.move_once_quiet_for),
             quiet: config.move_once_quiet_for,
@@ -143,6 +144,11 @@ impl MovedTraces for Context {
 
     fn marks(&self, shard: u32) -> Result<Arc<Marks>, Unavailable> {
         Ok(self.replica(shard)?.marks())
+    }
+
+    async fn deletions(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Option<u64>>, Unavailable> {
+        let time = |history| if let History::Deleted(unix_us) = history { Some(unix_us) } else { None };
+        Ok(self.current(shard, traces, PATIENCE).await?.into_iter().map(time).collect())
     }
 
     async fn mark(&self, shard: u32, traces: Vec<TraceId>, mark: Mark) -> Result<Result<(), String>, Unavailable> {

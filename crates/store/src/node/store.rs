@@ -59,7 +59,12 @@ impl Context {
         peer.seen().status.is_some_and(|status| status.address == self.address)
     }
 
-    async fn current(&self, shard: Group, traces: &[TraceId], patience: Duration) -> Result<Vec<History>, Unavailable> {
+    pub(super) async fn current(
+        &self,
+        shard: Group,
+        traces: &[TraceId],
+        patience: Duration,
+    ) -> Result<Vec<History>, Unavailable> {
         let own = async {
             let replica = self.replica(shard).ok()?;
             replica.leadership().ok()?;

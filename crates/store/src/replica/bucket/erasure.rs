@@ -95,7 +95,7 @@ impl Replica {
         // Any later move leaves these traces out.
         drop(self.shelving.moving.lock().await);
         let shelf = self.shelf(0).await?;
-        bucket.erase(&self.owners(&shelf)?, &shelf, &deleted.iter().copied().collect(), version).await?;
+        bucket.erase(&self.owners(&shelf)?, &shelf, &new.into_iter().chain(&due).copied().collect(), version).await?;
         *passed = deleted;
         if due.is_empty() { Ok(()) } else { self.mark(due, Mark::Erased).await?.map_err(Unavailable) }
     }

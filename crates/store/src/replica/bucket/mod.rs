@@ -188,7 +188,7 @@ impl Replica {
         let (mut pause, mut swept, mut pace) = (BEAT, None, pace::Pace::default());
         loop {
             beat::next(pause).await;
-            let may_move = self.leadership().is_ok() && !self.gives_way(&mut pace).await;
+            let may_move = self.leadership().is_ok() && self.owner().is_ok() && !self.gives_way(&mut pace).await;
             let moved = if may_move { Box::pin(self.move_oldest(&folder)).await } else { Ok(()) };
             self.sweep(&folder, &mut swept).await.unwrap_or_else(
                 |error| throttled!(warn, shard = self.group, %error, "expired objects stay in the bucket for now"),

@@ -351,3 +351,32 @@ async fn traces_that_move_while_the_backend_is_down_are_forwarded_with_their_seq
     assert_eq!(["first-stay", "second-stay"].map(times), [1, 1]);
     rig.until_off_the_disks().await;
 }
+
+#[tokio::test]
+async fn nothing_is_written_in_place_of_a_folder_that_is_not_mounted() {
+    let dir = tempfile::tempdir().unwrap();
+    let [folder, away] = ["bucket", "away"].map(|name| dir.path().join(name));
+    let mut rig = Rig::start_with(1, 1, Some(Location::Folder(folder.clone()))).await;
+    let (deleted, secret) = rig.leak(None).await;
+    rig.store(2).await;
+    rig.move_all(3).await;
+    let due = rig.store(2).await;
+    rig.cluster.crash(0).await;
+    std::fs::rename(&folder, &away).unwrap();
+    rig.cluster.run(0);
+    rig.cluster.settle().await;
+    rig.ask("DELETE", deleted, "").await;
+    rig.skip(4 * HOUR_S);
+    let overdue = async |rig: &Rig| rig.cluster.series(0, "bucket_overdue_seconds").await;
+    until("it is overdue", async || overdue(&rig).await > Some(HOUR_S as u64)).await;
+    // Each of the leader's loops has had several tries by then.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(!folder.exists() && rig.has_prior(due[0]).await);
+
+    std::fs::rename(&away, &folder).unwrap();
+    until("it has caught up", async || overdue(&rig).await == Some(0)).await;
+    let mut objects = crate::harness::files(&folder).into_iter().filter_map(|file| std::fs::read(file).ok());
+    assert!(!objects.any(|object| secret.is_in(&object)));
+    rig.until_off_the_disks().await;
+    rig.check_stored().await;
+}
