@@ -115,6 +115,7 @@ The lab's `stores-killed` and `storm-timeouts` passed with traces moving after 3
   So a trace now moves only after two quiet minutes in which its shard had a leader. That does not cover a visit that hangs for an hour and then ends.
 - **A folder that was not mounted was made anew,** and took moves that were gone once the real one was back. Nodes on one machine all saw the wrong folder, so the check by most voters passed. Hence the marker file.
 - **A deleted trace's later spans showed as a draft.** Coordinators know nothing of marks, so the API now asks the shard before it shows a draft.
+- **A restore of an earlier backup forgot later keeps.** A restored shard now takes them from the former cluster's last published base.
 
 ## What is not built
 

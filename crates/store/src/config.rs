@@ -100,6 +100,8 @@ impl Config {
             ensure!(self.bucket.is_some(), "--retention differs by class, which needs --bucket");
             ensure!(*time >= self.move_after, "--retention of {class} is shorter than --move-after: shorten that too");
         }
+        let expires_first = self.retention.as_ref().is_some_and(|retention| retention.longest < self.move_after);
+        ensure!(self.bucket.is_none() || !expires_first, "--retention is shorter than --move-after: shorten that too");
         let is_inside = matches!(&self.bucket, Some(Location::Folder(path)) if path.starts_with(std::path::absolute(&self.data_dir)?));
         ensure!(!is_inside, "--bucket is inside --data-dir, and would be lost with it");
         Ok(())

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail};
-use backtrail_archive::{Bucket, Location};
+use backtrail_archive::{Bucket, Error, Location};
 use serde::{Deserialize, Serialize};
 
 use super::save::LIMITS;
@@ -47,6 +47,16 @@ impl Whole {
 impl Published {
     pub fn path(cluster: impl std::fmt::Display, group: Group) -> String {
         format!("{FOLDER}/{cluster}/{group}")
+    }
+
+    /// The newest that any other cluster has written for the shard.
+    pub async fn last_of_others(bucket: &Bucket, own: ClusterId, shard: Group) -> Result<Option<Self>, Error> {
+        let (mut paths, mut all) = (bucket.list(FOLDER).await?, Vec::<Self>::new());
+        paths.retain(|path| path.ends_with(&format!("/{shard}")) && *path != Self::path(own, shard));
+        for path in paths {
+            all.push(bucket.read_record(&path).await?);
+        }
+        Ok(all.into_iter().filter(|it| it.whole.is_none()).max_by_key(|it| it.base.last))
     }
 }
 

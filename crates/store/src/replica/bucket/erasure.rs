@@ -1,4 +1,4 @@
-//! How a shard's leader carries deletions to the bucket, and learns from it of those that a restore has forgotten.
+//! How a shard's leader carries deletions to the bucket, and learns from it of the marks that a restore has forgotten.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,10 +11,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::LONGEST_PAUSE;
 use crate::agreement::micros;
+use crate::backup::published::Published;
 use crate::beat::{self, BEAT};
 use crate::raft::Leader;
 use crate::replica::Replica;
-use crate::shard::{Catalog, Key};
+use crate::shard::{Catalog, Horizon, Key};
 
 /// What this replica has done as a leader.
 #[derive(Default)]
@@ -30,11 +31,14 @@ impl Replica {
         let (mut pause, mut done) = (BEAT, Done::default());
         loop {
             beat::next(pause).await;
-            let is_able = self.context.view.cluster_version() >= FIRST_VERSION && self.agreement().is_ok();
+            let is_able = self.context.view.cluster_version() >= FIRST_VERSION
+                && self.owner().is_ok()
+                && self.agreement().is_ok();
             let Some(leader) = self.leadership().ok().filter(|_| is_able) else { continue };
             let mut outcome = Ok(());
             if done.recalled_as != Some(leader) {
                 outcome = Box::pin(self.recall_deletions(&folder.bucket)).await;
+                outcome = outcome.and(Box::pin(self.recall_keeps(&folder.bucket)).await);
                 done.recalled_as = outcome.is_ok().then_some(leader);
             }
             let outcome = outcome.and(Box::pin(self.erase(&folder.bucket, &mut done.passed)).await);
@@ -50,12 +54,35 @@ impl Replica {
         format!("deleted/{}", self.group)
     }
 
-    /// Marks the traces that this shard has, and that any cluster with this bucket has deleted.
+    /// Deletes again what this cluster has deleted. A restored one cannot name all of its forebears, and so heeds every cluster.
     async fn recall_deletions(self: &Arc<Self>, bucket: &Bucket) -> Result<(), Unavailable> {
-        let mut traces = BTreeSet::<TraceId>::new();
-        for path in bucket.list(&self.deletions_folder()).await? {
+        let (cluster, all) = (self.context.layout()?.cluster, self.deletions_folder());
+        let folder = if cluster.is_restored() || cluster.is_trial() { all } else { format!("{all}/{cluster}") };
+        let mut traces = BTreeSet::new();
+        for path in bucket.list(&folder).await? {
             traces.extend(bucket.read_record::<Vec<TraceId>>(&path).await?);
         }
+        self.mark_held(traces, Mark::Deleted).await
+    }
+
+    /// A restored cluster keeps what the cluster before it last kept. It does so only once, or no release would last.
+    async fn recall_keeps(self: &Arc<Self>, bucket: &Bucket) -> Result<(), Unavailable> {
+        let cluster = self.context.layout()?.cluster;
+        let done = format!("recalled/{cluster}/{}", self.group);
+        if !cluster.is_restored() || bucket.has(&done).await? {
+            return Ok(());
+        }
+        if let Some(Published { base, .. }) = Published::last_of_others(bucket, cluster, self.group).await? {
+            let unreadable = |error| self.problem(format!("cannot read its forebear's marks: {error}"));
+            let (_, rest) = postcard::take_from_bytes::<Horizon>(&base.state).map_err(unreadable)?;
+            let (_, marks) = super::read_from_base(rest).map_err(unreadable)?;
+            self.mark_held(marks.with(Mark::Kept).map(|(trace, _)| trace).collect(), Mark::Kept).await?;
+        }
+        Ok(bucket.write_record(&done, FIRST_VERSION, &()).await?)
+    }
+
+    /// Marks those of the traces that this shard has, and has not deleted.
+    async fn mark_held(self: &Arc<Self>, mut traces: BTreeSet<TraceId>, mark: Mark) -> Result<(), Unavailable> {
         let marks = self.marks();
         traces.retain(|&trace| !marks.is_deleted(trace));
         if traces.is_empty() {
@@ -70,11 +97,7 @@ impl Replica {
         });
         held.extend(looking.await?);
         // A move may have taken a trace from the log meanwhile, but the index keeps its key.
-        if held.is_empty() {
-            Ok(())
-        } else {
-            self.mark(held.into_iter().collect(), Mark::Deleted).await?.map_err(Unavailable)
-        }
+        if held.is_empty() { Ok(()) } else { self.mark(held.into_iter().collect(), mark).await?.map_err(Unavailable) }
     }
 
     /// Each trace is erased at once, and again a period later, in case a deposed leader has uploaded it meanwhile.
@@ -87,9 +110,9 @@ impl Replica {
         if due.is_empty() && new.is_empty() {
             return Ok(());
         }
-        let (version, is_trial) = (self.context.view.cluster_version(), self.context.layout()?.cluster.is_trial());
-        if !new.is_empty() && !is_trial {
-            let path = format!("{}/{:032x}", self.deletions_folder(), xxh3_128(&crate::encode(&new)));
+        let (version, cluster) = (self.context.view.cluster_version(), self.context.layout()?.cluster);
+        if !new.is_empty() && !cluster.is_trial() {
+            let path = format!("{}/{cluster}/{:032x}", self.deletions_folder(), xxh3_128(&crate::encode(&new)));
             bucket.write_record(&path, version, &new).await?;
         }
         // Any later move leaves these traces out.

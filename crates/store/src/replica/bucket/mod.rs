@@ -123,8 +123,7 @@ impl Replica {
 
     /// Takes what [`Self::for_base`] gave. The base is not `current` if a saved index is ahead of it, and that has the later marks.
     pub(super) fn restore_from_base(&self, state: &[u8], is_current: bool) -> io::Result<()> {
-        let (moved, marks): (Option<(u64, Moved)>, Marks) =
-            if state.is_empty() { <_>::default() } else { postcard::from_bytes(state).map_err(io::Error::other)? };
+        let (moved, marks) = read_from_base(state).map_err(io::Error::other)?;
         moved.into_iter().for_each(|(position, moved)| self.apply_move(position, moved));
         if let Some(index) = self.index.as_ref().filter(|_| is_current) {
             *index.marks.write() = marks.into();
@@ -291,6 +290,11 @@ impl Replica {
         }
         Ok(())
     }
+}
+
+/// What [`Replica::for_base`] gave.
+fn read_from_base(state: &[u8]) -> postcard::Result<(Option<(u64, Moved)>, Marks)> {
+    if state.is_empty() { Ok(<_>::default()) } else { postcard::from_bytes(state) }
 }
 
 async fn cards(

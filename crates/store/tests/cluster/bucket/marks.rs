@@ -274,3 +274,41 @@ async fn a_store_without_a_bucket_says_when_a_trace_expires_and_refuses_to_keep_
     }
     cluster.check(&[0], &writer.stored).await;
 }
+
+#[tokio::test]
+async fn a_keep_outlasts_the_restore_of_an_earlier_backup_and_so_does_its_release() {
+    let mut rig = Rig::start(1, 1).await;
+    let traces = rig.store(2).await;
+    rig.move_all(2).await;
+    let backup = rig.cluster.back_up().await;
+    for &trace in &traces {
+        rig.ask("PUT", trace, "/keep").await;
+    }
+    let record = format!("latest/{}/0", rig.cluster.id().await.replace('"', ""));
+    let has = async |rig: &Rig, path: &str, bytes: &[u8]| {
+        rig.objects.record(path).await.is_some_and(|it| it.windows(bytes.len().max(1)).any(|it| it.starts_with(bytes)))
+    };
+    until("the marks are published", async || has(&rig, &record, &traces[1].0).await).await;
+    rig.cluster.empty(&[0]).await;
+    rig.cluster.restore(&[backup]).await;
+    let recalled = format!("recalled/{}/0", rig.cluster.id().await.replace('"', ""));
+    until("they are recalled", async || has(&rig, &recalled, &[]).await).await;
+    rig.ask("DELETE", traces[0], "/keep").await;
+    rig.restart_all().await;
+    rig.skip(31 * DAY_S);
+    until("the released one expires", async || rig.found(0, "").await == [traces[1]]).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_shares_a_bucket_by_mistake_takes_over_no_deletion() {
+    let mut one = Rig::start(1, 1).await;
+    let mut other = Rig::start_with(1, 1, Some(one.objects.shared())).await;
+    let ((trace, secret), same) = (one.leak(None).await, other.store(1).await);
+    assert_eq!([trace], *same);
+    one.move_all(1).await;
+    one.ask("DELETE", trace, "").await;
+    until("the bucket is rid of it", async || !one.is_in_bucket(&secret).await).await;
+    other.restart_all().await;
+    other.move_all(1).await;
+    other.check_stored().await;
+}

@@ -34,7 +34,7 @@ pub enum Fault {
 
 /// Records are written on a timer. They are not counted or listed, but an outage reaches them.
 fn is_record(path: &Path) -> bool {
-    ["latest/", "deleted/", "probes/"].iter().any(|folder| path.as_ref().starts_with(folder))
+    ["latest/", "deleted/", "probes/", "recalled/"].iter().any(|folder| path.as_ref().starts_with(folder))
 }
 
 #[derive(Debug, Default)]
@@ -66,6 +66,10 @@ impl Objects {
         }
         all.retain(|(path, _)| !is_record(path));
         all
+    }
+
+    pub async fn record(&self, path: &str) -> Option<Bytes> {
+        self.memory.get(&path.into()).await.ok()?.bytes().await.ok()
     }
 
     pub async fn replace(&self, path: &Path, content: Option<Bytes>) {
