@@ -1,4 +1,4 @@
-"""image.py PROGRAM TAG OUT: writes an image for `docker load`, and needs no container engine.
+"""image.py PROGRAM TAG OUT [ENTRYPOINT...]: writes an image for `docker load`, and needs no container engine.
 
 It holds the program, the commands that the Helm chart runs, and this machine's libraries for them.
 """
@@ -18,7 +18,6 @@ from pathlib import Path
 COMMANDS = ["sh", "cat", "curl", "cut", "grep", "head", "install", "sleep"]
 FOLDERS = {"dev": 0o755, "proc": 0o555, "tmp": 0o1777}
 SETTINGS = {
-    "Entrypoint": ["backtrail"],
     "User": "7400:7400",
     "Env": ["PATH=/usr/local/bin:/bin", "BACKTRAIL_LOG_FORMAT=json"],
 }
@@ -48,14 +47,14 @@ def archive(entries: dict[str, bytes | None], modes: dict[str, int]) -> bytes:
     return buffer.getvalue()
 
 
-def main(program: str, tag: str, out: str) -> None:
+def main(program: str, tag: str, out: str, *entrypoint: str) -> None:
     files = {path.lstrip("/"): Path(source).read_bytes() for path, source in contents(program).items()}
     folders = [*FOLDERS, *(str(folder) for path in files for folder in Path(path).parents[:-1])]
     layer = archive(dict.fromkeys(folders) | files, FOLDERS)
     config = {
         "architecture": {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()],
         "os": "linux",
-        "config": SETTINGS,
+        "config": {**SETTINGS, "Entrypoint": entrypoint or ["backtrail"]},
         "rootfs": {"type": "layers", "diff_ids": [f"sha256:{hashlib.sha256(layer).hexdigest()}"]},
     }
     manifest = [{"Config": "config.json", "RepoTags": [tag], "Layers": ["layer.tar"]}]
