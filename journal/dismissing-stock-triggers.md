@@ -51,7 +51,7 @@ The first roll call finds the plug-ins' hosts that lie behind a stock SDK. Those
 A trace now also rests if one of its visits has a parent that is not its caller's span, in a fleet with a stock SDK. That alone gave 1.93 roll calls, and 1.33 verdicts for 1.71.
 It costs those traces the draft that they had until their first export. Resting every trace of such a fleet was simpler, but would have cost the drafts of traces that never meet a stock SDK.
 
-`storm-stock` stored 1.93% at 24 hosts and 1.87% at 48, after 2.13% in an earlier run. Nothing was changed to lower that, so it has little room under its 2%. The slow threshold flags about 1.15%, and 3% of its requests enter at an inner operation, a quarter of them with a survived error. Those 0.75% cannot be dismissed, since their caller may have died.
+`storm-stock` stored 1.93% and 1.92% at 24 hosts and 1.87% at 48, after 2.13% in an earlier run. Nothing was changed to lower that, so it has little room under its 2%. The slow threshold flags about 1.15%, and 3% of its requests enter at an inner operation, a quarter of them with a survived error. Those 0.75% cannot be dismissed, since their caller may have died.
 
 ## Wrong guesses
 
@@ -78,6 +78,10 @@ The renewal goes by trace. So a lost trigger goes unfired if a living host holds
 
 **A call that outlasts its request** now ends the chain, as a producer does. The host compares the two ends, and the coordinator does if a Collector has sent them to different hosts. This also stores a hedged or abandoned call that fails, which plug-ins do not store. A call that nobody awaited, and that happens to end first, looks like a survived error to every tracer.
 
+A second tester found that this was still too trusting. An outbox's call succeeds, and the request that it queued fails seconds later. A proxy with a client span shows 200 on both its spans around a failed RPC.
+Comparing the callee's times with its caller's would catch only the first, and across two clocks. So an error is now dismissed only if some caller on the chain has a failed span, which replaces the rule that any call would do.
+A service that marks its own span as failed and answers 200 is therefore stored. The ends had also wrapped after 36 minutes, and now do after 25 days.
+
 **A new gateway that dies before it exports.** The belief that an operation is called only from outside is the one place where learning decides what is stored. Without it, a fleet behind an ingress stores all its survived errors. So it is now tested from both ends:
 
 - The callee probes every span while the host's allowance lasts. That is exact up to 10 requests a second.
@@ -89,6 +93,7 @@ The fleet's rates had forgiven one outside finding in 32, since exporters drop s
 
 ## What is left
 
+- **Witnesses keep their lists only in memory.** A tester killed every agent and coordinator, and restarted all but the trigger's host. 0.7.0 stored 24 traces of 32 from its journaled pins and called the other 8 `pending`. This stores none. The lists would have to go in the journal, and held triggers in the ledger.
 - **A request with an outside parent is put to every host,** since a new gateway may have appeared above the known entry. That is one fingerprint for each host: about 8 kB at 2,000 hosts, against 32 kB for a stored trace (computed). Notes could narrow it.
 - **The questions are handled on the deciding thread.** `Ancestry` shares nothing with the parts, so it can move to a thread of its own. It was not measured above 2,000 requests a second.
 - **A plug-in that a stock SDK calls with no trail** still counts as an entry, in triggers and rates. Holding its triggers would delay every real failure behind a mesh's inbound proxy, and would judge its routes by the proxy's one threshold.

@@ -120,12 +120,15 @@ pub struct Step {
     pub id: SpanKey,
     pub parent: SpanKey,
     pub marks: u8,
-    /// When a request ended, or a call whose request is on another host. It is in microseconds, on a clock that wraps
-    /// and that starts elsewhere for each trace. Zero for any other span.
-    pub ended: u32,
+    /// When a request ended, or a call or a failed span whose request is on another host. It is in microseconds, on a
+    /// clock of [`Self::CLOCK_BITS`] that starts elsewhere for each trace. Zero for any other span.
+    pub ended: u64,
 }
 
 impl Step {
+    /// Two ends can be compared if they are within 25 days.
+    pub const CLOCK_BITS: u32 = 42;
+
     /// The request that made this call, if `find` has the spans between them. A walk takes at most `most` of those.
     pub fn request(&self, most: usize, find: impl Fn(SpanKey) -> Option<Self>) -> Option<Self> {
         let above = std::iter::successors(find(self.parent), |step| find(step.parent));
@@ -135,8 +138,9 @@ impl Step {
     /// Marks a call that ended after its request, which therefore did not wait for it. The two share a clock.
     pub fn compare_with(&mut self, request: &Self) {
         let ended = std::mem::take(&mut self.ended);
-        if ended != 0 && request.ended != 0 && ended.wrapping_sub(request.ended) as i32 > 0 {
-            self.marks |= mark::UNAWAITED;
+        let is_later = (ended.wrapping_sub(request.ended) << (u64::BITS - Self::CLOCK_BITS)).cast_signed() > 0;
+        if ended != 0 && request.ended != 0 && is_later {
+            self.marks = self.marks & !mark::SAW_FAILURE | mark::UNAWAITED;
         }
     }
 
@@ -160,6 +164,8 @@ pub mod mark {
     pub const UNWELL: u8 = 16;
     /// Its operation's parents have always been outside the fleet.
     pub const CALLED_FROM_OUTSIDE: u8 = 32;
+    /// A call or an inner span that failed while its request waited.
+    pub const SAW_FAILURE: u8 = 64;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,7 +179,8 @@ pub struct Finding {
 /// What the spans above a suspect show of its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Health {
-    /// An unbroken chain leads to the topmost request in the fleet, which was answered. Only this dismisses a trigger.
+    /// An unbroken chain leads to the topmost request in the fleet, which was answered. For an error, some caller on
+    /// it has also seen a failure. Only this dismisses a trigger.
     Healthy,
     Unwell,
     /// The chain is broken, or the suspect is the topmost request itself.

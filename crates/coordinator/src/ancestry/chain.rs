@@ -1,6 +1,6 @@
 //! What the spans above a suspect prove.
 
-use backtrail_model::HostId;
+use backtrail_model::{Class, HostId};
 use backtrail_wire::ancestry::{Health, Outline, Position, SpanKey, Step, Suspect, mark};
 
 /// No call lies further below its request. It bounds the work on spans that are each other's parents.
@@ -76,8 +76,10 @@ impl Tree {
             Chain { health: Health::Unproven, position: Position::Outside, lacks_parent: false, hosts: Vec::new() };
         // The marks of the topmost request so far, whether it or a span above it is unwell, and the last span's marks.
         let (mut top, mut is_unwell, mut last) = (0, false, mark::REQUEST);
-        // A request survives a failure only across a call. One that just wraps the suspect, as a proxy's does, may show a 200
-        // for a response that carried the failure.
+        // A request survives a failure only across a call that has seen it. A proxy may show a 200 for a response that
+        // carried the failure, and a call may only have put the suspect in a queue.
+        let is_error = suspect.trigger.is_some_and(|trigger| trigger.class == Class::Error);
+        let is_seen = |marks: u8| if is_error { marks & mark::SAW_FAILURE != 0 } else { marks & mark::REQUEST == 0 };
         let (mut is_past_a_call, mut is_top_a_caller) = (false, false);
         let mut id = suspect.parent;
         // Spans can be their own ancestors.
@@ -91,17 +93,18 @@ impl Tree {
             if chain.position == Position::Outside {
                 chain.position = Position::Called;
             }
-            // A request right below such a span is the top. Any call beside the chain may be the suspect's own.
+            // The top lies below such a span. Any call beside the chain may be the suspect's own.
             let is_beside = id == suspect.parent && marks & mark::REQUEST != 0;
             let is_unawaited = marks & mark::UNAWAITED != 0
                 || is_beside && self.calls(id).any(|call| call.marks & mark::UNAWAITED != 0);
-            if is_unawaited && last & mark::REQUEST != 0 && !suspect.is_message {
+            if is_unawaited && !suspect.is_message {
                 return Some(true);
             }
-            is_past_a_call = is_past_a_call || marks & mark::REQUEST == 0 || self.calls(id).next().is_some();
+            is_past_a_call |= last & marks & mark::REQUEST != 0 && self.calls(id).any(|call| is_seen(call.marks));
             if marks & mark::REQUEST != 0 {
                 (top, is_top_a_caller, is_unwell, chain.position) = (marks, is_past_a_call, false, Position::Inner);
             }
+            is_past_a_call |= is_seen(marks);
             is_unwell |= marks & mark::UNWELL != 0;
             (last, id) = (marks, first.parent);
             match spans.iter().all(|(step, _)| step.parent == id) {
@@ -159,7 +162,7 @@ mod tests {
     fn only_an_unbroken_chain_to_an_answered_top_is_healthy() {
         use Health::*;
         use Position::*;
-        let cases: [(&str, &[Span], _); 24] = [
+        let cases: [(&str, &[Span], _); 25] = [
             ("a healthy root", &[(1, 2, 0), (2, 0, WELL)], (Healthy, Inner)),
             ("a failure between", &[(1, 2, 0), (2, 3, FAILED), (3, 4, 0), (4, 0, WELL)], (Healthy, Inner)),
             ("a failed root", &[(1, 2, 0), (2, 3, WELL), (3, 4, 0), (4, 0, FAILED)], (Unwell, Inner)),
@@ -180,6 +183,7 @@ mod tests {
             ("a proxy around the root", &[(1, 2, 0), (2, 3, WELL), (3, 0, WELL)], (Healthy, Inner)),
             ("a call with the suspect's ID, as in Zipkin", &[(1, 0, WELL), (5, 1, 0)], (Healthy, Inner)),
             ("the same, not waited for", &[(1, 0, WELL), (5, 1, UNAWAITED)], (Unproven, Called)),
+            ("a task that outlasted the root", &[(1, 2, 0), (2, 3, UNAWAITED), (3, 0, WELL)], (Unproven, Called)),
             ("a consumer", &[(1, 2, 0), (2, 3, WELL | MESSAGE), (3, 0, FAILED)], (Healthy, Inner)),
             ("a producer above the suspect", &[(1, 2, UNAWAITED), (2, 0, WELL)], (Unproven, Called)),
             ("a loop", &[(1, 2, WELL), (2, 1, WELL)], (Unproven, Inner)),
@@ -192,9 +196,12 @@ mod tests {
 
     #[test]
     fn a_call_that_outlasted_its_request_on_another_host_ends_the_chain() {
-        for (call, request, health) in
-            [(7, 9, Health::Healthy), (9, 7, Health::Unproven), (3, u32::MAX, Health::Unproven)]
-        {
+        for (call, request, health) in [
+            (7, 9, Health::Healthy),
+            (9, 7, Health::Unproven),
+            (3, (1 << Step::CLOCK_BITS) - 1, Health::Unproven),
+            (2_400_000_000, 7, Health::Unproven),
+        ] {
             let spans = [(1, 2, 0, call), (2, 3, 0, 0), (3, 0, WELL, request)];
             let steps = spans.map(|(id, parent, marks, ended)| Step { id, parent, marks, ended }).into();
             assert_eq!(climb_outline(Outline { steps, ..Outline::default() }, true).0, health, "{call}, {request}");

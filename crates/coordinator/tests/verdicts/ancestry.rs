@@ -7,7 +7,7 @@ use backtrail_wire::store::StoreReply;
 
 use crate::rig::{Rig, TRACE, Via};
 
-const CALL: Step = Step { id: 1, parent: 2, marks: 0, ended: 0 };
+const CALL: Step = Step { id: 1, parent: 2, marks: mark::SAW_FAILURE, ended: 0 };
 const ROOT: Step = Step { id: 2, parent: 0, marks: mark::REQUEST | mark::ANSWERED, ended: 0 };
 const ENTRY: Step = Step { parent: 99, marks: ROOT.marks | mark::CALLED_FROM_OUTSIDE, ..ROOT };
 
@@ -58,6 +58,24 @@ fn a_suspect_is_pending_until_the_exports_are_due_and_costs_no_collection() {
     assert_eq!(findings(&mut rig), [(Health::Healthy, Some(Position::Inner))]);
     assert!(!is_pending(&mut rig));
     assert_eq!((rig.core.stats().begun, rig.core.stats().rolled), (0, 0));
+}
+
+/// The call may only have put the suspect in a queue, or be a proxy's that shows a 200 for a failed RPC.
+#[test]
+fn an_error_is_dismissed_only_if_a_caller_below_the_top_has_seen_a_failure() {
+    let quiet = Step { marks: 0, ..CALL };
+    let (inner, above) = (Step { id: 3, ..CALL }, Step { id: 4, parent: 0, ..CALL });
+    for (steps, health) in [
+        (&[quiet, ROOT][..], Health::Unproven),
+        (&[quiet, inner, ROOT], Health::Unproven),
+        (&[quiet, Step { parent: 4, ..ROOT }, above], Health::Unproven),
+        (&[Step { parent: 3, ..quiet }, inner, ROOT], Health::Healthy),
+    ] {
+        let mut rig = fleet(steps);
+        suspect(&mut rig, true);
+        rig.run(6_200);
+        assert_eq!(findings(&mut rig), [(health, Some(Position::Inner))], "{steps:?}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use backtrail_model::outcome::{KIND_CLIENT, KIND_CONSUMER, KIND_PRODUCER, KIND_S
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, LOOSE_VISIT};
 use backtrail_model::{Rank, TraceId};
-use backtrail_rules::decides_outcome;
+use backtrail_rules::{decides_outcome, record_has_failed};
 use backtrail_wire::ancestry::{ANSWERED_MS, Outline, SpanKey, Step, mark, span_key};
 use backtrail_wire::fingerprints::Fingerprints;
 
@@ -69,23 +69,27 @@ impl Agent {
         let head = SpanHead::scan(span);
         let (kind, is_judged) = (u64::from(head.kind), decides_outcome(header.flags));
         let [id, parent] = [head.id, head.parent].map(|id| span_key(self.settings.key, header.trace, id));
-        let clock =
-            |unix_ns: u64| ((unix_ns / 1_000).wrapping_add(span_key(self.settings.key, header.trace, 1)) as u32).max(1);
-        let ended = if kind == KIND_CLIENT { clock(head.end_unix_ns) } else { 0 };
+        let origin_us = span_key(self.settings.key, header.trace, 1);
+        let clock = |unix_ns: u64| ((unix_ns / 1_000 + origin_us) % (1 << Step::CLOCK_BITS)).max(1);
+        let has_failed = record_has_failed(header.flags, span);
+        let ended = if kind == KIND_CLIENT || has_failed { clock(head.end_unix_ns) } else { 0 };
         let mut step = Step { id, parent, marks: 0, ended };
         // A browser's spans can lie under the request for its page.
         let is_a_devices = || self.sources.get(header.source).is_some_and(|held| held.source.is_a_devices());
-        let unawaited =
-            if kind == KIND_PRODUCER || kind == KIND_CLIENT && is_a_devices() { mark::UNAWAITED } else { 0 };
+        let as_call = match kind == KIND_PRODUCER || kind == KIND_CLIENT && is_a_devices() {
+            true => mark::UNAWAITED,
+            false if has_failed => mark::SAW_FAILURE,
+            false => 0,
+        };
         if !is_judged && !matches!(kind, KIND_SERVER | KIND_CONSUMER) {
-            step.marks = unawaited;
+            step.marks = as_call;
             return step;
         }
         let source = self.sources.get(header.source).map(|held| held.source.clone()).unwrap_or_default();
         step.marks = match kind {
             KIND_SERVER if !self.judge.is_delivery(&source.service, span) => mark::REQUEST,
             KIND_SERVER | KIND_CONSUMER => mark::REQUEST | mark::MESSAGE,
-            KIND_PRODUCER | KIND_CLIENT => unawaited,
+            KIND_PRODUCER | KIND_CLIENT => as_call,
             _ if head.parent == 0 => 0,
             _ => mark::REQUEST | mark::MESSAGE,
         };

@@ -297,6 +297,24 @@ fn no_request_waits_for_a_call_that_outlasts_it() {
 }
 
 #[test]
+fn a_failed_span_has_seen_a_failure_unless_it_outlasts_its_request() {
+    const INTERNAL: u8 = 1;
+    for (kind, duration_ms, attributes, marks) in [
+        (CLIENT, 10, FAILED, mark::SAW_FAILURE),
+        (CLIENT, 10, &[], 0),
+        (CLIENT, 2_400_000, FAILED, mark::UNAWAITED),
+        (INTERNAL, 2_000, FAILED, mark::UNAWAITED),
+        (INTERNAL, 2_000, &[], 0),
+    ] {
+        let mut rig = upgraded(4 << 20);
+        let request = record(1, LOOSE_VISIT, EXPORTED, Body::Span(&quote(PARENT, SERVER, 0, &[])));
+        let span = stock_span(kind, PARENT, duration_ms, attributes);
+        rig.export_spans([request, record(1, LOOSE_VISIT, flag::AUTOMATIC, Body::Span(&span))]);
+        assert_eq!(rig.marks(1), marks, "{kind}, {duration_ms}");
+    }
+}
+
+#[test]
 fn an_entry_is_no_longer_only_called_from_outside_once_a_new_gateway_calls_it() {
     let mut rig = taught(Position::Outside);
     rig.export_spans(Vec::from_iter((2_000..2_100).map(healthy)));
@@ -390,4 +408,16 @@ fn known_issue_the_fleets_rates_have_an_outside_request_that_no_probe_meets() {
         }
     });
     assert_ne!(counted(&report)[1].0, 0, "KNOWN ISSUE: it passes for an inner call");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: its lists were only in memory")]
+fn known_issue_a_held_trigger_outlives_a_restart_of_every_witness() {
+    let mut rig = upgraded(4 << 20);
+    rig.export_spans([healthy(1)]);
+    rig.receive(0, ToAgent::Ancestry(ToHost::Keep([KEY.fingerprint(id(1))].into_iter().collect()).into()));
+    let mut rig = rig.restart();
+    rig.raise_version();
+    rig.wait(10_000);
+    assert_eq!(rig.counts(Class::Error).fired, 1, "KNOWN ISSUE: its lists were only in memory");
 }
