@@ -2,7 +2,7 @@
 
 ## The problem
 
-Bytes between zones are a user's largest bill. At 2,000 hosts a trace sent about 26 kB across three zones, which at $0.02 a GB and 16,500 traces/s is about $20,000 a month (computed).
+Bytes between zones are a user's largest bill. At 2,000 hosts a trace sent about 26 kB across three zones, which at $0.02 a GB and 16,500 traces/s is about $22,000 a month (computed).
 So 1 kB a trace costs more than all of the coordinators' cores.
 
 Packs were half of those bytes. Each must reach two other zones, but two packs in three crossed a third time: a coordinator sent the pack to a leader in another zone, and that leader sent it back to the follower beside the coordinator.
@@ -49,7 +49,9 @@ Every trace was `complete` in 10 s, and the lab read a sample back. The machine 
 | Store nodes, MiB in all | 3,647; 3,736; 3,738 | 4,722; 4,714; 4,885 |
 | Stored after, p99, ms | 6,442; 6,268; 6,272 | 6,347; 6,268; 6,266 |
 
-So the gateway saves 3.3 kB and the blocks 0.3. At 2,000 hosts the same saving takes 26 kB to about 22, before any change to roll calls (computed).
+The memory is not the gateway's: one build took 1,713 MiB on three nodes with three zones, and 1,670 with one. That leaves the larger blocks, but we did not find where.
+
+The gateway saves 3.3 kB and the blocks 0.3. At 2,000 hosts the same saving takes 26 kB to about 22, before any change to roll calls (computed).
 
 With three zones and 24 hosts, on a crowded machine, one run each passed `store-slow-at-peak` for bandwidth, CPU and loss, and `store-killed` with TLS. `fleet-zone-lost` passed twice, with as many traces whole as before.
 `pressure-zone` with capped links passed, but its slowest trace took 8.6 s against 7.5 before. The machine starved both builds' `pressure-twice`, so that says nothing.

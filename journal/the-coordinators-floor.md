@@ -70,3 +70,4 @@ Only less work for a trace would give more, and each such design has a price tha
 
 In [three alternating runs](packs-cross-twice.md#measurements) at 25,000 traces/s, the coordinators took 4.69, 4.15 and 4.13 cores, against 5.11, 4.00 and 4.28 without these changes.
 **That shows no gain.** The packer's figures predict 3 to 4%, which is within the noise. Packs were 3 to 4% smaller. A read's p99 was 18.1 and 18.7 ms against 17.4 and 17.7, and a search's 108 and 91 against 90 and 87, in the two pairs that did not stall.
+Each store node held about 170 MiB more, which is within its default warm memory.
