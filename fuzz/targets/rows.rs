@@ -16,7 +16,7 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<&[u8]>, Damage)| {
     let (templates, mut writer, mut bytes) = (Arc::new(Templates::default()), group::Writer::default(), Vec::new());
     templates.define(&[&[0], template].concat()).ok();
     for values in all_values.iter().filter(|values| values.len() >= FIXED_LEN).cycle().take(5) {
-        writer.values(0, values, &mut Vec::new(), &mut bytes);
+        writer.values(0, values, &mut bytes);
     }
     let head = GroupHead { origin: Arc::new(LinkOrigin::new(Source::default().into(), templates)), count: 5, size: 0 };
     let spans = [(head, bytes)].into_iter().collect();

@@ -295,6 +295,35 @@ pub fn records(mut bytes: &[u8]) -> impl Iterator<Item = Result<(Record<'_>, &[u
     })
 }
 
+/// Takes the next record's trace and bytes by its header alone. It takes at least every record that [`Record::parse`] does.
+#[inline(always)]
+pub fn next_unparsed<'a>(bytes: &mut &'a [u8]) -> Option<(TraceId, &'a [u8])> {
+    let &[a, b, c, _, _, _, _, _, ref rest @ ..] = bytes.first_chunk::<HEADER_LEN>()?;
+    let len = Some(u32::from_le_bytes([a, b, c, 0]) as usize).filter(|&len| len >= HEADER_LEN)?;
+    Some((TraceId(*rest.first_chunk()?), bytes.split_off(..len)?))
+}
+
+/// The records of one trace among those of others, each with its own bytes. A malformed one ends them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RecordsOf<'a> {
+    pub trace: TraceId,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Iterator for RecordsOf<'a> {
+    type Item = (Record<'a>, &'a [u8]);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            let (trace, bytes) = next_unparsed(&mut self.bytes)?;
+            if trace == self.trace {
+                return Some((Record::parse(bytes).ok()?.0, bytes));
+            }
+        }
+    }
+}
+
 #[inline]
 pub fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     bytes.split_off(..N)?.try_into().ok()

@@ -251,7 +251,20 @@ pub fn sent_second(trail: &[u8]) -> Option<SentSecond> {
 }
 
 fn hex(digits: &[u8]) -> Option<u64> {
-    digits.iter().try_fold(0, |value, &digit| Some(value << 4 | u64::from(char::from(digit).to_digit(16)?)))
+    // Random digits would make a branch for each unforeseeable.
+    static VALUES: [u8; 256] = {
+        let (mut values, mut byte) = ([NOT_A_DIGIT; 256], 0);
+        while byte < 128 {
+            if let Some(value) = (byte as u8 as char).to_digit(16) {
+                values[byte] = value as u8;
+            }
+            byte += 1;
+        }
+        values
+    };
+    let values = digits.iter().map(|&digit| VALUES[usize::from(digit)]);
+    let (number, all) = values.fold((0, 0), |(number, all), value| (number << 4 | u64::from(value), all | value));
+    (all < 16).then_some(number)
 }
 
 #[cfg(test)]

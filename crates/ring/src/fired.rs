@@ -70,7 +70,8 @@ impl Fired {
         let mut rest = bytes.get(HEADER_LEN..len)?;
         let mut text = || {
             let len = *rest.split_off_first()?;
-            rest.split_off(..usize::from(len)).map(Text::from_utf8_lossy)
+            rest.split_off(..usize::from(len))
+                .map(|text| Text::from_utf8(text).unwrap_or_else(|_| Text::from_utf8_lossy(text)))
         };
         let (rule, operation, error, service) = (text()?, text()?, text()?, sources.first()?.service.clone());
         let (named, rest) = rest.as_chunks::<ID_LEN>();

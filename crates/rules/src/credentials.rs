@@ -74,6 +74,20 @@ pub(crate) fn may_hold_url(key: &[u8]) -> bool {
     PLACES.end(key)
 }
 
+/// Whether a name or a message is searched. Names are short, so this has no call and no branch.
+#[inline]
+pub(crate) fn may_have_url(text: &[u8]) -> bool {
+    const SLASH: u8 = 1;
+    const MARK: u8 = 2;
+    static SIGNS: [u8; 256] = {
+        let mut signs = [0; 256];
+        (signs[b'/' as usize], signs[b'%' as usize]) = (SLASH, SLASH | MARK);
+        (signs[b'?' as usize], signs[b';' as usize], signs[b'@' as usize]) = (MARK, MARK, MARK);
+        signs
+    };
+    text.iter().fold(0, |signs, &byte| signs | SIGNS[usize::from(byte)]) == SLASH | MARK
+}
+
 /// False only if [`secrets_in`] finds none.
 pub(crate) fn may_have_secret(bytes: &[u8]) -> bool {
     memchr::memchr3(b'=', b'@', b'%', bytes).is_some()

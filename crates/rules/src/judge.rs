@@ -145,7 +145,7 @@ impl Judge {
 
     /// A visit's name as it may leave the host without its span. `redactor` is this judge's, or a trace's copy of it.
     pub fn bare_name<'a>(&self, name: &'a [u8], redactor: &Redactor) -> Cow<'a, [u8]> {
-        redactor.bare_name(name, self.plain_names.contains(name))
+        redactor.bare_name(name, redactor.is_wary && self.plain_names.contains(name))
     }
 
     /// Whether a request that stays open for half the horizon should fire.

@@ -142,6 +142,7 @@ impl Redactor {
     /// The most bytes that [`Redactor::conceal_cause`] adds.
     const MOST_CAUSE_GROWTH: usize = 128;
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty()
     }
@@ -171,15 +172,18 @@ impl Redactor {
 
     /// The secrets of a URL in a name.
     fn secrets_in_name<'a>(&self, name: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
-        let has_url = memchr::memchr3(b'?', b';', b'@', name).is_some() && name.contains(&b'/') || name.contains(&b'%');
-        self.secrets_in(if has_url { name } else { &[] }).into_iter().map(|secret| &name[secret])
+        self.secrets_in(if credentials::may_have_url(name) { name } else { &[] })
+            .into_iter()
+            .map(|secret| &name[secret])
     }
 
+    #[inline]
     fn has_secret_in_name(&self, name: &[u8]) -> bool {
-        self.secrets_in_name(name).next().is_some()
+        credentials::may_have_url(name) && self.secrets_in_name(name).next().is_some()
     }
 
     /// Whether it leaves a span as it is if each of its fields [passes](Self::passes).
+    #[inline]
     pub fn changes_only_by_key(&self) -> bool {
         self.others.is_none() && !self.hides_without_attribute
     }
@@ -229,12 +233,9 @@ impl Redactor {
 
     /// The same for the hidden values of a resource and a scope.
     pub fn learn_source(&mut self, source: &Source) {
-        for (bytes, number) in
-            [(&source.resource, field::RESOURCE_ATTRIBUTES), (&source.scope, field::SCOPE_ATTRIBUTES)]
-        {
-            if !attribute::repeated(bytes, number).all(|pair| self.passes_pair(pair)) {
-                self.learn_from(bytes, Message::Attributes(number));
-            }
+        if !self.passes_source(source) {
+            self.learn_from(&source.resource, Message::Attributes(field::RESOURCE_ATTRIBUTES));
+            self.learn_from(&source.scope, Message::Attributes(field::SCOPE_ATTRIBUTES));
         }
     }
 
@@ -329,6 +330,18 @@ impl Redactor {
     fn has_hidden_path(&self, span: &[u8]) -> bool {
         let has = |key: &&&str| attribute::find(span, field::SPAN_ATTRIBUTES, key).is_some();
         PATH_KEYS.iter().chain(URL_KEYS.iter()).filter(|key| self.hides(key.as_bytes())).any(|key| has(&key))
+    }
+
+    /// False where [`Redactor::records`] surely leaves the record as it is, whatever its bytes.
+    #[inline]
+    pub fn may_change(&self, body: &Body<'_>) -> bool {
+        match body {
+            Body::Span(_) => !self.is_empty(),
+            Body::Call { service, .. } => {
+                self.hides_address || self.hides_callee || service.len() > MAX_PATH_LEN && !self.is_empty()
+            }
+            _ => false,
+        }
     }
 
     /// Appends a redacted copy of whole records, whose length may differ.

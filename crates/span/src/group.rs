@@ -10,7 +10,7 @@
 
 use std::ops::Deref;
 
-use backtrail_model::proto::{self, read_varint, write_varint};
+use backtrail_model::proto::{self, read_varint, varint_len, write_varint};
 use backtrail_model::record::{Malformed, after_steps, steps_between, take};
 
 use crate::field::take_sized;
@@ -40,20 +40,14 @@ impl Fixed {
         template.decode_rests([self.id.swap_bytes(), self.parent.swap_bytes(), self.start], rests, out)
     }
 
-    /// Writes an ID of the next span, and returns its link.
+    /// The link of an ID of the next span, and the ID as it is written: so many of these bytes.
     #[inline(always)]
-    fn write_id(self, id: u64, near: u64, out: &mut Vec<u8>) -> u64 {
+    fn link_id(self, id: u64, near: u64) -> (u64, [u8; 8], usize) {
         match steps_between(near, id) {
-            _ if id == self.id => link::LAST_ID,
-            _ if id == self.parent => link::LAST_PARENT,
-            Some(steps) => {
-                out.push(steps as u8);
-                link::NEAR
-            }
-            None => {
-                out.extend_from_slice(&id.to_be_bytes());
-                link::NONE
-            }
+            _ if id == self.id => (link::LAST_ID, [0; 8], 0),
+            _ if id == self.parent => (link::LAST_PARENT, [0; 8], 0),
+            Some(steps) => (link::NEAR, [steps as u8; 8], 1),
+            None => (link::NONE, id.to_be_bytes(), 8),
         }
     }
 
@@ -76,21 +70,29 @@ pub struct Writer {
 
 impl Writer {
     pub fn plain(&mut self, span: &[u8], out: &mut Vec<u8>) {
-        Span { template: None, link: link::NONE, body: span }.append_to(out);
+        write_varint(out, 0);
+        write_varint(out, span.len() as u64);
+        out.extend_from_slice(span);
     }
 
     /// The values must be some template's, and so have their fixed part.
-    pub fn values(&mut self, template: u32, values: &[u8], scratch: &mut Vec<u8>, out: &mut Vec<u8>) {
+    #[inline]
+    pub fn values(&mut self, template: u32, values: &[u8], out: &mut Vec<u8>) {
         let (fixed, rest) = values.split_at(FIXED_LEN);
         let word = |place: usize| fixed.as_chunks().0[place];
         let (id, parent, start) =
             (u64::from_be_bytes(word(0)), u64::from_be_bytes(word(1)), u64::from_le_bytes(word(2)));
         let last = std::mem::replace(&mut self.last, Fixed { id, parent, start });
-        scratch.clear();
-        let link = last.write_id(id, last.id, scratch) + 4 * last.write_id(parent, id, scratch);
-        write_varint(scratch, zigzag(start.wrapping_sub(last.start)));
-        scratch.extend_from_slice(rest);
-        Span { template: Some(template), link, body: scratch }.append_to(out);
+        let ids = [last.link_id(id, last.id), last.link_id(parent, id)];
+        let step = zigzag(start.wrapping_sub(last.start));
+        write_varint(out, 16 * (1 + u64::from(template)) + ids[0].0 + 4 * ids[1].0);
+        write_varint(out, (ids[0].2 + ids[1].2 + varint_len(step) + rest.len()) as u64);
+        for (_, bytes, len) in ids {
+            out.extend_from_slice(&bytes);
+            out.truncate(out.len() - bytes.len() + len);
+        }
+        write_varint(out, step);
+        out.extend_from_slice(rest);
     }
 }
 
@@ -104,13 +106,6 @@ pub struct Span<'a> {
 }
 
 impl<'a> Span<'a> {
-    #[inline]
-    fn append_to(self, out: &mut Vec<u8>) {
-        write_varint(out, self.template.map_or(0, |number| 16 * (1 + u64::from(number)) + self.link));
-        write_varint(out, self.body.len() as u64);
-        out.extend_from_slice(self.body);
-    }
-
     /// The fixed part of its values and the rest of them, given the fixed part of the group's last span with a template.
     #[inline(always)]
     pub fn unfold(self, last: Fixed) -> Option<(Fixed, &'a [u8])> {

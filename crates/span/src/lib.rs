@@ -27,6 +27,7 @@ mod outline;
 mod pattern;
 mod plan;
 mod planner;
+mod rests;
 mod shape;
 mod slots;
 mod template;

@@ -8,6 +8,7 @@ use backtrail_model::record::Malformed;
 
 use crate::FIXED_LEN;
 use crate::field::{Field, MOST_FIELDS, Role, Scanned, head_place, same, tag, take_number, take_sized};
+use crate::rests::Rests;
 use crate::slots::{Places, SlotRef};
 use crate::text::{self, Text};
 
@@ -17,6 +18,7 @@ pub struct Template {
     bytes: Box<[u8]>,
     pub(crate) slots: Box<[Slot]>,
     id: u64,
+    rests: Rests,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,7 +59,7 @@ impl Template {
     /// Checks a template that may have come from anywhere.
     pub fn parse(bytes: &[u8]) -> Result<Self, Malformed> {
         let slots = (bytes.len() <= Self::MAX_LEN).then(|| parse_slots(bytes)).flatten().ok_or(Malformed)?;
-        Ok(Self { bytes: bytes.into(), slots: slots.into(), id: Self::id_of(bytes) })
+        Ok(Self { bytes: bytes.into(), rests: Rests::of(&slots), slots: slots.into(), id: Self::id_of(bytes) })
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -222,6 +224,12 @@ impl Template {
             }
         }
         values.is_empty().then_some(()).ok_or(Malformed)
+    }
+
+    /// Whether [`Template::decode`] takes these values.
+    #[inline]
+    pub fn fits(&self, values: &[u8]) -> bool {
+        self.rests.fit(values).unwrap_or_else(|| self.pick(Places::default(), values, |_, _| ()).is_ok())
     }
 
     /// Appends as OTLP only the fields at these places, which must be plain fields or attributes outside any event.

@@ -52,6 +52,9 @@ const PLACED: u64 = 1 << 34;
 /// Set in the place of [`IDENTIFIED`] where the identities have the span's name in their frame. They cannot be compared with today's.
 const FORMERLY_IDENTIFIED: u64 = 1 << 32;
 
+/// A piece names the same few pools again and again, and so many are searched to spare their sorting.
+const RECENT_CRUMBS: usize = 8;
+
 /// A usual piece's are inline, and yet move without a call.
 pub type Crumbs = SmallVec<[Crumb; 7]>;
 
@@ -76,16 +79,20 @@ fn number(crumb: Crumb) -> u128 {
 pub fn write(facts: &Facts, further: Crumbs, out: &mut Vec<u8>) {
     const OWN: Crumb = Crumb { host: HostId(0), epoch_tag: 0 };
     let mut crumbs: SmallVec<[Crumb; 32]> = smallvec![OWN];
-    crumbs.extend(facts.visits.iter().map(pool_of));
-    crumbs.sort_unstable();
+    facts.visits.iter().map(pool_of).filter(|&pool| pool != OWN).for_each(|pool| crumbs.push(pool));
+    crumbs.sort_unstable_by_key(|&crumb| number(crumb));
     // In a whole trace every caller and replier has a visit, and then the list is in order already.
-    let (visited, callers) = (crumbs.len(), facts.visits.iter().filter_map(|visit| visit.begin?.caller));
-    for crumb in callers.chain(facts.calls.iter().filter_map(|call| call.reply?.replier)).chain(further) {
-        if crumbs[..visited].binary_search_by_key(&number(crumb), |&it| number(it)).is_err() {
+    let visited = crumbs.len();
+    let mut add = |crumb: Crumb| {
+        let is_visited = crumbs[..visited].binary_search_by_key(&number(crumb), |&it| number(it)).is_ok();
+        if !is_visited && !crumbs[visited..].iter().rev().take(RECENT_CRUMBS).any(|&it| it == crumb) {
             crumbs.push(crumb);
         }
-    }
-    crumbs.sort_unstable();
+    };
+    facts.visits.iter().filter_map(|visit| visit.begin?.caller).for_each(&mut add);
+    facts.calls.iter().filter_map(|call| call.reply?.replier).for_each(&mut add);
+    further.iter().copied().for_each(add);
+    crumbs.sort_unstable_by_key(|&crumb| number(crumb));
     crumbs.dedup();
     let place = |crumb: Crumb| crumbs.partition_point(|&listed| number(listed) < number(crumb));
     append(&(crumbs.len() - 1), out);
@@ -96,9 +103,10 @@ pub fn write(facts: &Facts, further: Crumbs, out: &mut Vec<u8>) {
     append(&facts.visits.len(), out);
     facts.visits.iter().for_each(|visit| write_visit(visit, place, out));
 
-    let called = facts.visits.iter().zip(0..);
-    let mut callees: SmallVec<[(CallId, Crumb, u32); 16]> =
-        called.filter_map(|(visit, place)| Some((visit.begin?.call?, pool_of(visit), place))).collect();
+    let (called, mut callees) = (facts.visits.iter().zip(0..), SmallVec::<[(CallId, Crumb, u32); 16]>::new());
+    called
+        .filter_map(|(visit, place)| Some((visit.begin?.call?, pool_of(visit), place)))
+        .for_each(|it| callees.push(it));
     callees.sort_unstable();
     append(&facts.calls.len(), out);
     for call in &facts.calls {

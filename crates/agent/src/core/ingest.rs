@@ -12,6 +12,7 @@ use backtrail_span::inline;
 use super::recent_calls::Call;
 use super::suspects::Flagged;
 use super::templates::{FeedTemplates, templated};
+use super::watch::MaybeWatched;
 use super::{Agent, Batch, Feed, Now, related};
 use crate::pool::log::{Numbers, Surroundings};
 
@@ -111,7 +112,7 @@ impl Agent {
         for Fired { trace, class, cause, .. } in triggers.iter().filter(|fired| !fired.is_refusal()) {
             let related = cause.related.iter().map(|&other| (other, Rank::Related));
             for (trace, rank) in [(*trace, Rank::from(*class))].into_iter().chain(related) {
-                let Run { hash, pinned, .. } = self.start_run(trace);
+                let Run { hash, pinned, .. } = self.start_run(trace, None);
                 if self.pin(trace, hash, rank, 0) {
                     self.pins.get_mut(hash).expect("it was just pinned").ending |= !pinned;
                     self.pins.raise(hash, rank);
@@ -190,7 +191,7 @@ impl Agent {
         let (mut left_out, mut buffer, mut receipts) = (LeftOut::default(), Vec::new(), Vec::new());
         let (mut decoded, mut last_visit) = (Vec::new(), None);
         self.templates.set_time(now_ms);
-        self.warm_watches(bytes);
+        let watched = self.find_watched(bytes);
         let (mut rest, mut left_when_flagged) = (bytes, 0);
         'records: while !rest.is_empty() {
             if flagged.is_empty() {
@@ -312,7 +313,7 @@ impl Agent {
                 continue;
             };
             if header.trace != run.trace {
-                run = self.start_run(header.trace);
+                run = self.start_run(header.trace, Some(&watched));
             }
             let pool = &mut self.pool;
             let mut around =
@@ -335,9 +336,11 @@ impl Agent {
     }
 
     #[inline]
-    fn start_run(&mut self, trace: TraceId) -> Run {
+    fn start_run(&mut self, trace: TraceId, watched: Option<&MaybeWatched>) -> Run {
         let hash = self.settings.key.hash(trace);
-        Run { trace, hash, pinned: self.pin_if_watched(trace, hash) }
+        let is_unwatched = watched.is_some_and(|watched| !watched.has(hash)) && self.pins.put_off.is_empty();
+        let pinned = if is_unwatched { self.pins.all.contains_key(&hash) } else { self.pin_if_watched(trace, hash) };
+        Run { trace, hash, pinned }
     }
 
     /// A record that the pool cannot take counts as evicted at once, so that its trace is never called complete.

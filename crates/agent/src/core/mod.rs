@@ -25,6 +25,7 @@ mod offers;
 mod open_counts;
 mod open_visits;
 mod patience;
+mod piece;
 mod pin;
 mod pin_redactor;
 mod pins;
@@ -260,6 +261,7 @@ impl Agent {
 
     fn new(settings: Settings, pool: Pool, replaced: Option<Unusable>, now: Now) -> Self {
         let (key, journal) = (settings.key, pool.journal.capacity().min(SHARED_JOURNAL_BYTES));
+        let judge = Judge::new(key);
         let for_pins = journal / 5 * 3 + (pool.journal.capacity() - journal) / 10 * 9;
         Self {
             host: HostId::of(&settings.name),
@@ -270,7 +272,7 @@ impl Agent {
             totals: Totals::default(),
             changes: Changes::default(),
             // With the totals, the three budgets leave some of the journal for changes between snapshots.
-            sources: Sources::new(key, journal / 5),
+            sources: Sources::new(key, journal / 5, judge.redactor().clone()),
             unfit: Default::default(),
             templates: Learner::new(journal / 10),
             adopted: new_map(key),
@@ -282,7 +284,7 @@ impl Agent {
             unchecked: Unchecked::new(key),
             senders: Senders::new(key),
             reports: Reports::new(now.ms),
-            judge: Judge::new(key),
+            judge,
             rates: rates::Rates::new(settings.fresh_epoch.0 ^ now.ms.rotate_left(32), now),
             relays: Default::default(),
             suspects: Default::default(),

@@ -1,12 +1,12 @@
 //! A pin's own copy of the redactor, which has learnt the values that the trace's spans hide.
 
-use backtrail_model::record::Body;
+use backtrail_model::record::{Body, Record};
 use backtrail_rules::{Judge, Redactor};
 use backtrail_span::Learner;
 use smallvec::SmallVec;
 
 use super::pin::Pin;
-use super::plain_spans::name_if_nothing_is_hidden;
+use super::plain_spans::{is_plain, template_if_nothing_is_hidden};
 use super::sources::{Held, Sources};
 use super::templates::span_of;
 use crate::pool::Pool;
@@ -30,7 +30,9 @@ pub struct PinRedactor {
 
 impl PinRedactor {
     pub fn learn_source(&mut self, number: u32, held: &Held) {
-        if let Err(place) = self.sources.binary_search(&(number, held.generation)) {
+        if !held.is_plain
+            && let Err(place) = self.sources.binary_search(&(number, held.generation))
+        {
             self.sources.insert(place, (number, held.generation));
             self.redactor.learn_source(&held.source);
         }
@@ -38,6 +40,11 @@ impl PinRedactor {
 }
 
 impl Pin {
+    /// Whether it has learnt no value, and is quickly read again. It then needs a redactor only for a record that is not [plain](is_plain).
+    pub fn may_be_plain(&self, judge: &Judge) -> bool {
+        self.redactor.is_none() && self.records.bytes <= MOST_READ_AGAIN && judge.redactor().changes_only_by_key()
+    }
+
     /// A small piece that has been sent need not keep a redactor that has learnt nothing.
     pub fn drop_idle_redactor(&mut self) {
         self.redactor.take_if(|own| self.records.bytes <= MOST_READ_AGAIN && own.redactor.changes_only_by_key());
@@ -55,6 +62,14 @@ impl Pin {
         if judge.redactor().is_empty() || self.redactor.as_ref().is_some_and(|own| own.version == self.records.version)
         {
             return 0;
+        }
+        let is_plain_part = |extent| {
+            pool.log.read(&pool.memory, extent, self.trace).all(|(Record { header, body }, _)| {
+                is_plain(templates, body, sources.get(header.source).filter(|_| body.has_source()), judge.redactor())
+            })
+        };
+        if self.may_be_plain(judge) && self.records.parts.iter().filter_map(|part| part.extent).all(is_plain_part) {
+            return self.records.bytes as usize;
         }
         let new = || PinRedactor {
             redactor: judge.redactor().clone(),
@@ -75,7 +90,7 @@ impl Pin {
                     own.learn_source(number, held);
                 }
                 if let Body::Templated { template, values } = record.body
-                    && name_if_nothing_is_hidden(templates, template, values, &own.redactor).is_some()
+                    && template_if_nothing_is_hidden(templates, template, values, &own.redactor).is_some()
                 {
                     continue;
                 }

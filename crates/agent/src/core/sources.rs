@@ -42,6 +42,8 @@ pub struct Held {
     /// When it got its number.
     pub since_ms: u64,
     pub used_ms: u64,
+    /// The rules hide none of its attributes.
+    pub is_plain: bool,
 }
 
 impl Held {
@@ -83,7 +85,7 @@ fn charge(source: &Source) -> usize {
 }
 
 impl Sources {
-    pub fn new(key: ClusterKey, budget: usize) -> Self {
+    pub fn new(key: ClusterKey, budget: usize, redactor: Redactor) -> Self {
         let (numbers, translations) = (new_map(key), new_map(key));
         Self {
             table: Vec::new(),
@@ -95,7 +97,7 @@ impl Sources {
             budget,
             retry_ms: 0,
             unsaved: Vec::new(),
-            redactor: Redactor::default(),
+            redactor,
             pods: Arc::default(),
         }
     }
@@ -187,7 +189,17 @@ impl Sources {
         if !held.has_died {
             self.numbers.entry(held.process).or_insert_with(|| new_map(self.key)).insert(held.source.clone(), number);
         }
-        self.table[number as usize] = Slot::Held(Held { generation: self.generation, ..held });
+        let is_plain = self.redactor.passes_source(&held.source);
+        self.table[number as usize] = Slot::Held(Held { generation: self.generation, is_plain, ..held });
+    }
+
+    fn set_redactor(&mut self, redactor: Redactor) {
+        for slot in &mut self.table {
+            if let Slot::Held(held) = slot {
+                held.is_plain = redactor.passes_source(&held.source);
+            }
+        }
+        self.redactor = redactor;
     }
 
     fn take(&mut self, number: u32, now_ms: u64) -> Option<Held> {
@@ -249,7 +261,8 @@ impl Agent {
         // What is redacted may have changed.
         self.templates.forget_marks();
         self.links.iter_mut().for_each(|link| link.sources_sent.clear());
-        (self.sources.redactor, self.reports.info_stale) = (self.judge.redactor().clone(), true);
+        self.sources.set_redactor(self.judge.redactor().clone());
+        self.reports.info_stale = true;
     }
 
     /// Whether no application has recorded here for a horizon, and no stock SDK may still be running.

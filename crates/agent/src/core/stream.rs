@@ -1,16 +1,14 @@
 //! Answering a coordinator: subscriptions, and pieces within their allowance.
 
-use backtrail_model::origin::THIS_MACHINE;
 use backtrail_model::record::{Body, Record, records};
-use backtrail_model::{Source, Ticket, TraceId, Trigger};
+use backtrail_model::{Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
 
 use super::links::{Link, Owed};
+use super::piece::{Draft, Reading};
 use super::pin::{Asked, Offered, Pin, Subscription};
-use super::related::Linked;
-use super::templates::{append_outbound, is_delivery};
 use super::watch::Ending;
-use super::{Agent, Now, sources};
+use super::{Agent, Now};
 use crate::pool::Pool;
 
 /// One `advance` does about this much work on a link's turns, and as much on its answers, so that however far behind
@@ -154,91 +152,17 @@ impl Agent {
         if !std::mem::take(&mut subscription.owed) && !has_records {
             return 0;
         }
-        let learnt = if has_records {
-            pin.learn_hidden_values(&self.judge, &self.templates, &self.sources, &mut self.pool)
-        } else {
-            0
-        };
-        let subscription = &mut pin.subscriptions[place];
-        let (mut piece, mut size, mut age_ms, mut newest_at_ms) = (Piece::default(), 0, None, None);
-        // A stream that has lost its stored start begins with a repeat all the same, if only an empty one.
-        let stored = pin.revisions.stored;
-        let mut is_repeat = has_records
-            && pin.records.evicted
-            && subscription.sent == 0
-            && !subscription.told_repeat
-            && stored > (0, 0);
+        let mut draft = Draft::default();
         if has_records {
-            piece.records = self
-                .piece_buffers
+            let Self { pool, templates, sources, judge, piece_buffers, settings, now, .. } = self;
+            draft.piece.records = piece_buffers
                 .take(pin.records.bytes.saturating_sub(subscription.read).min(MAX_PIECE_BYTES as u64) as usize);
-            'parts: while let Some(part) = pin.records.parts.get(subscription.part as usize) {
-                let (mut offset, came_ms) = (0, part.extent.map_or(0, |extent| self.pool.log.extent_ms(extent)));
-                newest_at_ms = newest_at_ms.max(part.extent.map(|extent| self.pool.log.extent_last_ms(extent)));
-                let stream = part.extent.map(|extent| self.pool.log.read(&self.pool.memory, extent, pin.trace));
-                for (record, bytes) in stream.into_iter().flatten() {
-                    offset += bytes.len() as u32;
-                    if offset <= subscription.offset {
-                        continue;
-                    }
-                    // No piece has both stored records and new ones.
-                    let is_stored = (subscription.part, offset) <= stored;
-                    if (size > 0 || is_repeat) && is_stored != is_repeat {
-                        break 'parts;
-                    }
-                    is_repeat = is_stored;
-                    let number = record.header.source;
-                    let source = record.body.has_source().then(|| self.sources.named(number, came_ms));
-                    // The middle of a giant trace was not read beforehand.
-                    if let Some((own, held)) = pin.redactor.as_mut().zip(source.flatten()) {
-                        own.learn_source(number, held);
-                    }
-                    let redactor = pin.redactor.as_ref().map_or(self.judge.redactor(), |own| &own.redactor);
-                    let before = (piece.records.len(), piece.templates.len());
-                    // A record is evicted with its source.
-                    let appended = (!matches!(source, Some(None))).then(|| {
-                        append_outbound(&self.templates, (&self.judge, redactor), (record, bytes), &mut piece)
-                    });
-                    let Some(added) = appended.flatten() else {
-                        (pin.records.evicted, subscription.offset) = (true, offset);
-                        continue;
-                    };
-                    if size + added > MAX_PIECE_BYTES && size > 0 {
-                        piece.records.truncate(before.0);
-                        piece.templates.truncate(before.1);
-                        break 'parts;
-                    }
-                    size += added;
-                    (subscription.offset, subscription.read) = (offset, subscription.read + bytes.len() as u64);
-                    Linked::note(&mut pin.linked, &record, &self.templates);
-                    if source
-                        .flatten()
-                        .is_some_and(|held| is_delivery(&self.templates, &self.judge, record, &held.source))
-                    {
-                        piece.deliveries.push(record.header.visit);
-                    }
-                    age_ms = age_ms.max(self.now.wall_age_of(&record, came_ms, &backlog_ms));
-                    if pin.learnt.unread {
-                        age_ms = age_ms.max(Some(self.now.age_of(&record, came_ms)));
-                    }
-                    if let Some(held) = source.flatten()
-                        && link.sources_sent.get(number as usize) != Some(&held.generation)
-                    {
-                        link.sources_sent.resize(link.sources_sent.len().max(number as usize + 1), 0);
-                        link.sources_sent[number as usize] = held.generation;
-                        let source = sources::with_host(Source::clone(&held.source), &self.settings.name);
-                        let (source, is_local) = (Box::new(redactor.source(&source)), held.source.host == THIS_MACHINE);
-                        link.out.push(ToCoordinator::Source { number, source, is_local });
-                    }
-                }
-                // The last part may still grow, so the stream stays in it.
-                if subscription.part as usize + 1 == pin.records.parts.len() {
-                    subscription.caught_up = pin.records.version;
-                    break;
-                }
-                (subscription.part, subscription.offset) = (subscription.part + 1, 0);
-            }
+            let reading =
+                Reading { pool, templates, sources, judge, link, host: &settings.name, now: *now, backlog_ms };
+            reading.fill(&mut draft, pin, place);
         }
+        let Draft { piece, size, learnt, age_ms, mut newest_at_ms, is_repeat } = draft;
+        let subscription = &mut pin.subscriptions[place];
         subscription.sent += size as u64;
         if size > 0 && self.visits.is_running(pin.trace) {
             subscription.note_piece_end();

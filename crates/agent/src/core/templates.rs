@@ -16,7 +16,7 @@ use backtrail_span::{FIXED_LEN, Learner, Template};
 use backtrail_wire::link::Piece;
 
 use super::Agent;
-use super::plain_spans::name_if_nothing_is_hidden;
+use super::plain_spans::{name_if_nothing_is_hidden, template_if_nothing_is_hidden};
 
 /// Longer values are decoded on the way in, which shows whether their span fits in a record.
 const LONGEST_COPIED: usize = 1 << 20;
@@ -77,16 +77,22 @@ pub fn span_of<'a>(templates: &Learner, body: Body<'a>) -> Option<Cow<'a, [u8]>>
 
 /// Adds a record of the pool to a piece, as it may leave the host, and returns its [size](Piece::size). A span that
 /// redaction changes goes as OTLP, since its template may hold the secret. Returns `None` if the record cannot be read.
+/// A record that [`is_plain`](super::plain_spans::is_plain) is not looked at again.
 #[inline]
 pub fn append_outbound(
     templates: &Learner,
     (judge, redactor): (&Judge, &Redactor),
     (record, bytes): (Record<'_>, &[u8]),
+    is_plain: bool,
     piece: &mut Piece,
 ) -> Option<usize> {
     let start = piece.records.len();
     let Body::Templated { template: number, values } = record.body else {
-        append_redacted(redactor, bytes, piece);
+        if redactor.may_change(&record.body) && !(is_plain && matches!(record.body, Body::Span(_))) {
+            append_redacted(redactor, bytes, piece);
+        } else {
+            piece.records.extend_from_slice(bytes);
+        }
         if let Body::Begin { operation, .. } = record.body
             && !redactor.is_empty()
             && let Cow::Owned(name) = judge.bare_name(operation, redactor)
@@ -96,8 +102,10 @@ pub fn append_outbound(
         return Some(piece.records.len() - start);
     };
     let template = templates.get(number).filter(|_| values.len() >= FIXED_LEN)?;
-    let is_unchanged = redactor.is_empty()
-        || redactor.changes_only_by_key() && name_if_nothing_is_hidden(templates, number, values, redactor).is_some();
+    let is_unchanged = is_plain
+        || redactor.is_empty()
+        || redactor.changes_only_by_key()
+            && template_if_nothing_is_hidden(templates, number, values, redactor).is_some();
     if !is_unchanged {
         let mut unredacted = vec![0; HEADER_LEN];
         template.decode(values, &mut unredacted).ok()?;

@@ -1,6 +1,6 @@
 //! The traces whose later records must be reported: those that were stored lately, and those that roll calls named.
 
-use backtrail_model::record::Record;
+use backtrail_model::record::next_unparsed;
 use backtrail_model::{Class, Fingerprint, Rank, TraceId};
 use backtrail_wire::link::{HORIZON_MS, WATCH_EXTRA_MS};
 
@@ -14,6 +14,16 @@ use crate::pool::log::Log;
 
 /// A watch outlasts its stated end by this much where there is room, to cover records that waited in a ring and a last look.
 const WATCH_SLACK_MS: u64 = 10_000;
+
+/// The traces of a batch that may be watched, in order, or `None` for all. Taking records in begins no watch.
+pub struct MaybeWatched(Option<Vec<Fingerprint>>);
+
+impl MaybeWatched {
+    #[inline]
+    pub fn has(&self, hash: u64) -> bool {
+        self.0.as_ref().is_none_or(|found| found.binary_search(&fingerprint(hash)).is_ok())
+    }
+}
 
 /// Late work that has no pin.
 #[derive(Clone, Copy, Debug)]
@@ -158,22 +168,23 @@ impl Agent {
         self.pool.called.leave_out(&mut self.pool.memory, self.now.ms);
     }
 
-    /// Fetches what [`Agent::pin_if_watched`] will look at for these records, which otherwise misses the cache several
-    /// times in a row for each trace.
-    pub(super) fn warm_watches(&self, mut records: &[u8]) {
+    /// Looks up the traces of all these records together. One at a time, each would miss the cache several times in a row.
+    pub(super) fn find_watched(&self, mut records: &[u8]) -> MaybeWatched {
         let Pool { stored, called, .. } = &self.pool;
         if stored.is_small() && called.is_small() {
-            return;
+            return MaybeWatched(None);
         }
-        let (mut fingerprints, mut last) = (Vec::with_capacity(256), TraceId::default());
-        while let Ok((Record { header, .. }, len)) = Record::parse(records) {
-            if std::mem::replace(&mut last, header.trace) != header.trace {
-                fingerprints.push(self.settings.key.fingerprint(header.trace));
+        let (mut fingerprints, mut found) = (Vec::with_capacity(256), Vec::new());
+        let mut last = TraceId::default();
+        while let Some((trace, _)) = next_unparsed(&mut records) {
+            if std::mem::replace(&mut last, trace) != trace {
+                fingerprints.push(self.settings.key.fingerprint(trace));
             }
-            records = &records[len..];
         }
-        stored.warm_matches(&fingerprints);
-        called.warm_matches(&fingerprints);
+        stored.find_candidates(&fingerprints, &mut found);
+        called.find_candidates(&fingerprints, &mut found);
+        found.sort_unstable();
+        MaybeWatched(Some(found))
     }
 
     #[inline]

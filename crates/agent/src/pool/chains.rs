@@ -5,6 +5,7 @@
 //! removal none, and there are no tombstones. The bucket comes from a hash's top 40 bits, its fingerprint, so that a
 //! trace can be looked up by either.
 
+use std::iter::repeat;
 use std::ops::Range;
 
 use backtrail_model::Fingerprint;
@@ -18,6 +19,7 @@ const SPARSE_UP_TO: usize = 1 << 19;
 /// Past this many buckets, a queue of known length gets its whole table at once and no entry is linked again. All hosts'
 /// watches grow together, and linking four million again would stop the fleet for 140 ms.
 const RELINKED_UP_TO: usize = 1 << 17;
+const WALKED_TOGETHER: usize = 64;
 const FETCHED_AHEAD: u64 = 16;
 
 #[inline]
@@ -165,6 +167,30 @@ impl Chains {
         }
     }
 
+    /// Adds those of `wanted` that have [candidates](Self::candidates) to `found`, some more than once. It takes one step along all
+    /// their chains at a time, with no branch on what it reads, so that the cache misses overlap.
+    pub fn find_candidates(&self, wanted: &[Fingerprint], found: &mut Vec<Fingerprint>) {
+        let (pointers, mut steps) = (self.pointers, [(Fingerprint(0), 0, 0); WALKED_TOGETHER]);
+        for (wanted, (heads, numbers)) in wanted.chunks(WALKED_TOGETHER).flat_map(|it| repeat(it).zip(self.tables())) {
+            for (step, &fingerprint) in steps.iter_mut().zip(wanted) {
+                *step = (fingerprint, u32::from_ne_bytes(heads[bucket(heads, fingerprint)]), numbers.end);
+            }
+            let mut walking = wanted.len();
+            while walking > 0 {
+                for place in 0..std::mem::take(&mut walking) {
+                    let (fingerprint, pointer, end) = steps[place];
+                    let entry = pointers.entry(pointer, &(numbers.start..end));
+                    if entry.is_some() & (pointers.tag(pointer) == pointers.to(0, fingerprint, false)) {
+                        found.push(fingerprint);
+                    }
+                    steps[walking] = (fingerprint, pointer, entry.unwrap_or(numbers.start));
+                    walking += usize::from(entry.is_some() & (pointer & 1 == 1));
+                }
+                steps[..walking].iter_mut().for_each(|(_, pointer, number)| *pointer = *self.links.get(*number));
+            }
+        }
+    }
+
     /// Each table that has entries, with their numbers, newest first.
     #[inline]
     fn tables(&self) -> impl Iterator<Item = (&[[u8; 4]], Range<u64>)> {
@@ -220,6 +246,22 @@ mod tests {
             assert!(number % 100 != 0 || found.eq((chains.first()..=number).rev().step_by(20_000)));
         }
         assert!(relinked.get() < 20_000, "{relinked:?}");
+    }
+
+    #[test]
+    fn a_walk_of_many_chains_finds_the_fingerprints_that_have_candidates() {
+        let hash_of = |number: u64| xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes());
+        let mut chains = Chains::starting_at(0, 400_000);
+        for number in 0..600_000 {
+            chains.push(hash_of(number), hash_of);
+            chains.forget_before(number.saturating_sub(399_999));
+            if number % 25_000 == 0 {
+                let wanted = Vec::from_iter((0..700_000).step_by(701).map(|it| fingerprint(hash_of(it))));
+                let mut found = Vec::new();
+                chains.find_candidates(&wanted, &mut found);
+                assert!(wanted.iter().all(|it| found.contains(it) == chains.candidates(*it).next().is_some()));
+            }
+        }
     }
 
     #[test]

@@ -100,6 +100,11 @@ impl<const WIDTH: usize> Hashes<WIDTH> {
         }
     }
 
+    /// Adds to `found` all of `wanted` that it has, and a few others.
+    pub fn find_candidates(&self, wanted: &[Fingerprint], found: &mut Vec<Fingerprint>) {
+        self.chains.find_candidates(wanted, found);
+    }
+
     fn time_at(&self, number: u64) -> usize {
         self.control + TIMES + 8 * (number / self.entries.per_segment() % SEGMENTS) as usize
     }

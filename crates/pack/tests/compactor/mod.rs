@@ -25,12 +25,12 @@ impl Default for Compactor {
 
 impl Compactor {
     pub fn compact(&mut self, plain: &SpanGroup) -> (GroupHead, Vec<u8>) {
-        let (mut writer, [mut bytes, mut values, mut scratch]) = (group::Writer::default(), <[Vec<u8>; 3]>::default());
+        let (mut writer, [mut bytes, mut values]) = (group::Writer::default(), <[Vec<u8>; 2]>::default());
         for (_, span) in Fields::new(&plain.bytes) {
             let Value::Bytes(span) = span else { panic!("a group holds only spans") };
             values.clear();
             match self.learner.encode(span, &mut values) {
-                Some(learnt) => writer.values(self.number(learnt), &values, &mut scratch, &mut bytes),
+                Some(learnt) => writer.values(self.number(learnt), &values, &mut bytes),
                 None => writer.plain(span, &mut bytes),
             }
         }

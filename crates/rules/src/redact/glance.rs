@@ -2,6 +2,7 @@
 //!
 //! A span whose every field passes has no hidden value. Whatever is in doubt does not pass, and gets the full search.
 
+use backtrail_model::Source;
 use backtrail_model::proto::{Fields, Value};
 
 use super::{MAX_PATH_LEN, Redactor};
@@ -70,7 +71,7 @@ impl Redactor {
 
     /// Only a `KeyValue` that has one key and then one value can pass.
     #[inline]
-    pub(super) fn passes_pair(&self, pair: &[u8]) -> bool {
+    fn passes_pair(&self, pair: &[u8]) -> bool {
         let mut parts = Fields::new(pair);
         let Some((field::KEY, Value::Bytes(key))) = parts.next() else { return false };
         let Some((field::VALUE, Value::Bytes(value))) = parts.next() else { return false };
@@ -82,7 +83,13 @@ impl Redactor {
             && self.passes(self.check_of_attribute(key, number), content)
     }
 
-    pub(super) fn passes_span(&self, span: &[u8]) -> bool {
+    /// Whether its resource and its scope surely have no hidden value.
+    pub fn passes_source(&self, source: &Source) -> bool {
+        let pairs = attribute::repeated(&source.resource, field::RESOURCE_ATTRIBUTES);
+        pairs.chain(attribute::repeated(&source.scope, field::SCOPE_ATTRIBUTES)).all(|pair| self.passes_pair(pair))
+    }
+
+    pub fn passes_span(&self, span: &[u8]) -> bool {
         all_pass(span, |number, content| match number {
             field::SPAN_ATTRIBUTES => self.passes_pair(content),
             field::SPAN_EVENTS => self.passes_event(content),

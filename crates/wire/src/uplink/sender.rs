@@ -1,7 +1,7 @@
 //! The agent's side of a link.
 
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use backtrail_digest::Outline;
 use backtrail_model::Source;
@@ -27,15 +27,20 @@ const WORTH_COMPRESSING: usize = 512;
 #[derive(Debug, Default)]
 pub struct Shared {
     sources: HashMap<u32, SentSource>,
+    templates: SentTemplates,
+}
+
+#[derive(Debug, Default)]
+struct SentTemplates {
     /// By [`Template::id`].
     defined: HashMap<u64, Defined>,
     definer: Definer,
-    template_bytes: usize,
+    bytes: usize,
 }
 
 #[derive(Debug, Default)]
 struct SentSource {
-    source: Box<Source>,
+    source: Source,
     identifier: Identifier,
 }
 
@@ -47,7 +52,7 @@ struct Defined {
     outline: Option<Outline>,
 }
 
-impl Shared {
+impl SentTemplates {
     /// Defines the template if the connection lacks it.
     #[inline]
     fn define(&mut self, template: &Arc<Template>, scratch: &mut Vec<u8>, batch: &mut Batch<'_>) -> &Defined {
@@ -59,7 +64,7 @@ impl Shared {
         let number = self.definer.define(template, scratch);
         batch.compress |= scratch.len() > WORTH_COMPRESSING;
         batch.push(&Received::Template(scratch));
-        self.template_bytes += template.as_bytes().len();
+        self.bytes += template.as_bytes().len();
         let outline = template.outline(is_status_key).map(|(name, kind)| Outline::new(name, kind));
         entry.insert_entry(Defined { template: Arc::clone(template), number, outline }).into_mut()
     }
@@ -130,7 +135,7 @@ impl Sender {
             batch.compress = !messages.iter().any(|message| matches!(message, ToCoordinator::Piece(_)));
             for message in messages.drain(..) {
                 if let ToCoordinator::Source { number, source, is_local } = &message {
-                    let mut sent = SentSource { source: source.clone(), identifier: Identifier::new(source) };
+                    let mut sent = SentSource { source: Source::clone(source), identifier: Identifier::new(source) };
                     if *is_local {
                         // A digest reads the resource only for another machine's name.
                         sent.source.resource.clear();
@@ -146,22 +151,24 @@ impl Sender {
     }
 
     fn send_piece(&mut self, piece: Piece, shared: &mut Shared, batch: &mut Batch<'_>) {
-        if shared.template_bytes > MOST_TEMPLATE_BYTES {
-            *shared = Shared { sources: std::mem::take(&mut shared.sources), ..Shared::default() };
+        if shared.templates.bytes > MOST_TEMPLATE_BYTES {
+            shared.templates = SentTemplates::default();
             batch.push(&Received::NoTemplates);
         }
-        let (mut templates, nowhere) = (piece.templates.iter(), SentSource::default());
-        let sources = std::mem::take(&mut shared.sources);
-        let mut place = 0;
+        static NOWHERE: LazyLock<SentSource> = LazyLock::new(SentSource::default);
+        let (mut templates, mut place) = (piece.templates.iter(), 0);
+        let mut source = (u32::MAX, &*NOWHERE);
         for (record, bytes) in record::records(&piece.records).flatten() {
             let original = piece.originals.at(place);
             place += bytes.len();
-            let source = record.body.has_source().then(|| sources.get(&record.header.source)).flatten();
-            let (source, header, body) = (source.unwrap_or(&nowhere), &record.header, &bytes[HEADER_LEN..]);
+            if record.body.has_source() && record.header.source != source.0 {
+                source = (record.header.source, shared.sources.get(&record.header.source).unwrap_or(&NOWHERE));
+            }
+            let (source, header, body) = (source.1, &record.header, &bytes[HEADER_LEN..]);
             match record.body {
                 Body::Templated { values, .. } => {
                     let template = templates.next().expect("each templated record has its template");
-                    let defined = shared.define(template, &mut self.scratch, batch);
+                    let defined = shared.templates.define(template, &mut self.scratch, batch);
                     batch.compress |= self.add_values(header, defined, values, source);
                     continue;
                 }
@@ -184,7 +191,6 @@ impl Sender {
             }
             self.digests.add(&Record { header: *header, body }, &source.source, redactor);
         }
-        shared.sources = sources;
         self.finish(piece, batch);
     }
 
@@ -200,8 +206,7 @@ impl Sender {
     fn add_values(&mut self, header: &Header, defined: &Defined, values: &[u8], source: &SentSource) -> bool {
         let Defined { template, number, outline } = defined;
         let size = template.as_bytes().len() + values.len();
-        let is_long =
-            self.groups.add(header, size, |writer, out| writer.values(*number, values, &mut self.scratch, out));
+        let is_long = self.groups.add(header, size, |writer, out| writer.values(*number, values, out));
         match outline.as_ref().filter(|_| !Gatherer::is_marked(header)).zip(timing(values)) {
             Some((outline, timing)) => {
                 self.gatherer.add(

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use backtrail_model::TraceId;
-use backtrail_model::record::records;
+use backtrail_model::record::next_unparsed;
 
 use super::block::{HEADER_LEN, Head};
 use super::{Block, Log, Place, Surroundings, segments};
@@ -125,25 +125,40 @@ impl Log {
         let mut head = self.block(number).head;
         let mut carried = std::mem::take(&mut self.carried);
         carried.clear();
-        let raw = self.raw(memory, number, 0..head.valid_len as usize);
-        // Records keep their order, so that those of an unfinished transaction stay at the end.
-        let mut kept: Vec<(usize, &[u8], usize)> = Vec::new();
-        for (place, extent) in leaving.iter().filter(|extent| extent.keep.is_some()).enumerate() {
-            let mut at = extent.range.start;
-            for (record, bytes) in records(raw.get(extent.range.clone()).unwrap_or_default()).flatten() {
-                kept.extend((Some(record.header.trace) == extent.keep).then_some((at, bytes, place)));
-                at += bytes.len();
-            }
-        }
-        kept.sort_unstable_by_key(|&(at, ..)| at);
-        let mut ranges = vec![0..0; leaving.iter().filter(|extent| extent.keep.is_some()).count()];
+        let kept = Vec::from_iter(leaving.iter().filter(|extent| extent.keep.is_some()));
+        let mut places = Vec::from_iter(0..kept.len());
+        places.sort_unstable_by_key(|&place| kept[place].range.start);
+        let (mut ranges, mut places) = (vec![0..0; kept.len()], &places[..]);
         let old_safe_len = std::mem::take(&mut head.safe_len) as usize;
-        for (at, bytes, place) in kept {
-            let start = if ranges[place].is_empty() { carried.len() } else { ranges[place].start };
-            carried.extend_from_slice(bytes);
-            ranges[place] = start..carried.len();
-            if at < old_safe_len {
-                head.safe_len = carried.len() as u32;
+        // Only the segments that have kept records are unfolded. Extents that may share one are read together.
+        while let Some(&first) = places.first() {
+            let mut stretch = kept[first].range.start..kept[first].range.start;
+            let is_near = |&&place: &&usize| {
+                let is_near = kept[place].range.start < stretch.end + segments::SEGMENT_BYTES;
+                stretch.end = stretch.end.max(if is_near { kept[place].range.end } else { 0 });
+                is_near
+            };
+            let near;
+            (near, places) = places.split_at(places.iter().take_while(is_near).count());
+            let raw = self.raw(memory, number, stretch.start..stretch.end.min(head.valid_len as usize));
+            // Records keep their order, so that those of an unfinished transaction stay at the end.
+            let mut found: Vec<(usize, &[u8], usize)> = Vec::new();
+            for (place, &Leaving { ref range, keep, .. }) in near.iter().map(|&place| (place, kept[place])) {
+                let mut at = range.start;
+                let mut rest = raw.get(at - stretch.start..range.end.saturating_sub(stretch.start)).unwrap_or_default();
+                while let Some((trace, bytes)) = next_unparsed(&mut rest) {
+                    found.extend((Some(trace) == keep).then_some((at, bytes, place)));
+                    at += bytes.len();
+                }
+            }
+            found.sort_unstable_by_key(|&(at, ..)| at);
+            for (at, bytes, place) in found {
+                let start = if ranges[place].is_empty() { carried.len() } else { ranges[place].start };
+                carried.extend_from_slice(bytes);
+                ranges[place] = start..carried.len();
+                if at < old_safe_len {
+                    head.safe_len = carried.len() as u32;
+                }
             }
         }
         head.version = self.version;

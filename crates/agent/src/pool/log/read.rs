@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use backtrail_model::record::{Record, records};
+use backtrail_model::record::{Record, RecordsOf, records};
 use backtrail_model::{Fingerprint, TraceId};
 
 use super::block::{Cold, HEADER_LEN, Head};
@@ -116,22 +116,22 @@ impl Log {
     }
 
     /// The records of `trace` in one of its extents, each with its bytes.
-    pub fn read<'a>(
-        &'a mut self,
-        memory: &'a Memory,
-        extent: u64,
-        trace: TraceId,
-    ) -> impl Iterator<Item = (Record<'a>, &'a [u8])> {
-        self.read_all(memory, extent).filter(move |(record, _)| record.header.trace == trace)
+    #[inline]
+    pub fn read<'a>(&'a mut self, memory: &'a Memory, extent: u64, trace: TraceId) -> RecordsOf<'a> {
+        RecordsOf { trace, bytes: self.extent_bytes(memory, extent) }
     }
 
     /// The same, with the records of other traces that lie among them.
     pub fn read_all<'a>(&'a mut self, memory: &'a Memory, extent: u64) -> impl Iterator<Item = (Record<'a>, &'a [u8])> {
+        records(self.extent_bytes(memory, extent)).flatten()
+    }
+
+    fn extent_bytes<'a>(&'a mut self, memory: &'a Memory, extent: u64) -> &'a [u8] {
         let extent = self.index.get(extent);
         let number = self.first_block.wrapping_add(extent.blocks_after(self.first_block) as u32);
         let bytes = self.raw(memory, number, extent.range(self.block(number).head.valid_len as usize));
         super::warm(bytes);
-        records(bytes).flatten()
+        bytes
     }
 
     /// Passes on every record of the blocks that were open at any of `times`, each with its block's first time.

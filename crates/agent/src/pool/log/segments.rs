@@ -14,7 +14,7 @@ use backtrail_model::version::Version;
 use super::fold::{Folder, unfold};
 
 /// A segment ends with the record that brings it to this length.
-const SEGMENT_BYTES: usize = 4 << 10;
+pub const SEGMENT_BYTES: usize = 4 << 10;
 const MOST_SEGMENTS: usize = (64 << 10) / SEGMENT_BYTES;
 const ENTRY_LEN: usize = 8;
 
