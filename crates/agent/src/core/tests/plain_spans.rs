@@ -6,8 +6,8 @@ mod random_spans;
 use backtrail_model::proto::SpanHead;
 use backtrail_rules::{Judge, Rules, bears_on_outcome, has_failed};
 use backtrail_span::Learner;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use random_spans::{RULES, Spans};
 
 use crate::core::plain_spans::name_if_nothing_is_hidden;
@@ -44,6 +44,20 @@ fn a_span_that_its_template_spares_has_nothing_to_hide_or_to_learn() {
         });
         assert!(spared > 2_000 && searched > 1_000, "{rules}: {spared} spared, and {searched} searched");
     }
+}
+
+#[test]
+fn values_fit_their_template_exactly_if_they_can_be_decoded() {
+    let (mut random, mut outcomes) = (SmallRng::seed_from_u64(2), [0; 2]);
+    each_templated(|learner, number, values, _| {
+        let (template, mut spoilt) = (learner.get(number).unwrap(), values.to_vec());
+        spoilt[random.random_range(0..values.len())] = random.random();
+        for values in [values, &spoilt, &values[..random.random_range(0..values.len())]] {
+            assert_eq!(template.fits(values), template.decode(values, &mut Vec::new()).is_ok());
+            outcomes[usize::from(template.fits(values))] += 1;
+        }
+    });
+    assert!(outcomes.iter().all(|&values| values > 2_000), "{outcomes:?}");
 }
 
 #[test]

@@ -599,6 +599,25 @@ fn a_secret_parameter_is_hidden_though_its_url_is_percent_encoded() {
     }
 }
 
+#[test]
+fn a_piece_that_began_on_trust_has_each_record_once_and_no_later_spans_value() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let spans = [wrap(&[5], b"greet xqzmarker"), pair(&[9], "api_key", &wrap(&[1], MARKER))];
+    let spans = spans.map(|fields| failed_span(&fields, b""));
+    // The later traces' spans have templates, and each trace lies in two extents.
+    for trace in 1..10 {
+        rig.record(&[begin(trace, 1, 0), record(trace, 1, 0, Body::Span(&spans[0]))]);
+        rig.wait(1_000);
+        rig.record(&[record(trace, 1, 0, Body::Span(&spans[1])), end(trace, 1)]);
+        rig.ask(0, trace, Class::Error);
+        let sent =
+            rig.sent.iter().filter_map(|(_, it)| if let ToCoordinator::Piece(it) = it { Some(it) } else { None });
+        assert_eq!(Vec::from_iter(sent.map(|piece| (records(&piece.records).count(), piece.left))), [(4, 0)]);
+        let sent = String::from_utf8_lossy(&traffic(&mut rig)).into_owned();
+        assert!(sent.contains("greet ") && !sent.contains("xqzmarker"), "{trace}");
+    }
+}
+
 /// A new host, on which a request has failed whose name and message repeat its `card`.
 fn new_host_with_a_failure() -> Rig {
     let mut rig = Rig::new(MIN_POOL_BYTES);
