@@ -105,6 +105,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [An agent that can be killed at any instant](agent-restarts.md)
 - [How often an agent wakes](agent-turns.md)
 - [An agent's CPU, and ruling out the search for secrets](agents-cpu.md)
+- [A storm's agents, and a hot host's](a-storms-agents.md)
 - [Agents send only in answer to a frame](answering-on-the-beat.md)
 - [An agent wakes once for a beat's frames](one-wake-up-a-beat.md)
 - [A store node's cost is waking up](waking-less.md)
