@@ -34,7 +34,7 @@ These are µs for a trace, from the shares of one profile before and one after. 
 
 The parts of a row were not timed apart. In profiles, nearly all of row 1 is the check for secrets. In row 2 the watches fell from 6.6% of a hot host to 1.3%, and carrying from 9.7% to 4.7%.
 
-Before row 1 a span's template was read from memory three times over: its entry, its slots and its name. A host has about a thousand templates, and none stays in the cache between turns.
+Before row 1 a span's template was read from memory three times over: its entry, its slots and its name. The samples lay on those loads, so templates evidently leave the cache between turns.
 
 ## On a quiet machine
 
