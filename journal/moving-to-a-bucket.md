@@ -90,7 +90,7 @@ From `cargo test -p backtrail-archive --test parts -- --nocapture`: 1,500 traces
 | A pack with its filters, one copy of three | | | 5,200 |
 | A part with the log's blocks, and terms as varints | 3,871 | 1,074 | 5,044 |
 | Terms as Rice codes, with 9 spare bits of fingerprint | 3,871 | 617 | 4,587 |
-| **Blocks of about 45 traces** | 3,632 | 617 | 4,347 |
+| **Blocks of about 45 traces** | 3,632 | 617 | 4,350 |
 | Not taken: about 90 | 3,520 | 617 | 4,235 |
 | Not taken: about 250 | 3,408 | 617 | 4,123 |
 
@@ -114,6 +114,7 @@ The lab's `stores-killed` and `storm-timeouts` passed with traces moving after 3
   work that has no trigger of its own. The design had assumed that it would seal a sequel. With the default hour that needs a long request or a store outage, after which every trace is due at once.
   So a trace now moves only after two quiet minutes in which its shard had a leader. That does not cover a visit that hangs for an hour and then ends.
 - **A folder that was not mounted was made anew,** and took moves that were gone once the real one was back. Nodes on one machine all saw the wrong folder, so the check by most voters passed. Hence the marker file.
+  A mistyped bucket did the same, so a move or an erasure also needs the shard's last manifest to be there.
 - **A deleted trace's later spans showed as a draft.** Coordinators know nothing of marks, so the API now asks the shard before it shows a draft.
 - **A restore of an earlier backup forgot later keeps.** A restored shard now takes them from the former cluster's last published base.
 

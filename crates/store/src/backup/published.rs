@@ -22,6 +22,7 @@ use crate::layout::Layout;
 use crate::node::group_dir;
 use crate::past::Past;
 use crate::raft::Group;
+use crate::replica::bucket::read_published;
 
 const FOLDER: &str = "latest";
 
@@ -65,7 +66,7 @@ fn show(unix_us: u64) -> impl std::fmt::Display {
 }
 
 /// Makes a backup in the folder, and says what it lacks. A URL that ends with `/latest/CLUSTER` chooses among several clusters.
-pub async fn download(url: &str, dir: &Path) -> anyhow::Result<String> {
+pub async fn download(url: &str, dir: &Path, despite_damage: bool) -> anyhow::Result<String> {
     let (root, chosen) = url.trim_end_matches('/').rsplit_once(&format!("/{FOLDER}/")).unzip();
     let location = root.unwrap_or(url).parse::<Location>().map_err(anyhow::Error::msg)?;
     if let Location::Folder(path) = &location {
@@ -79,6 +80,17 @@ pub async fn download(url: &str, dir: &Path) -> anyhow::Result<String> {
     for shard in 0..shards {
         all.push(bucket.read_record::<Published>(&Published::path(cluster, shard)).await?);
     }
+    let mut lost = 0;
+    for (Published { base, .. }, shard) in all.iter().zip(0..) {
+        let Some((_, moved)) = read_published(base)?.0 else { continue };
+        let missing =
+            bucket.missing_data(moved.manifest).await.with_context(|| format!("cannot restore shard {shard}"))?;
+        if let Some(first) = missing.first().filter(|_| !despite_damage) {
+            bail!("the bucket lacks the object {first}: put it back, or give --despite-damage to restore the rest");
+        }
+        lost += missing.len();
+    }
+    let lost = if lost > 0 { format!(" {lost} parts are missing, and their traces get 503.") } else { String::new() };
     let since_us = all.iter().map(|shard| shard.lacks_since_us).min().unwrap_or(0);
     let fleet_us = fleet.lacks_since_us;
     for (Published { base, .. }, group) in all.into_iter().chain([fleet]).zip(0..) {
@@ -89,7 +101,9 @@ pub async fn download(url: &str, dir: &Path) -> anyhow::Result<String> {
     }
     small::save(&dir.join(MANIFEST_FILE), &manifest)?;
     let (since, fleet) = (show(since_us), show(fleet_us));
-    Ok(format!("It lacks the traces that were stored from {since} on, and has the roster and the ledger of {fleet}."))
+    Ok(format!(
+        "It lacks the traces that were stored from {since} on, and has the roster and the ledger of {fleet}.{lost}"
+    ))
 }
 
 /// The fleet's record of the one cluster that has published every group, and that no other such has replaced.

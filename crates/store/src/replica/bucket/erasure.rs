@@ -15,7 +15,7 @@ use crate::backup::published::Published;
 use crate::beat::{self, BEAT};
 use crate::raft::Leader;
 use crate::replica::Replica;
-use crate::shard::{Catalog, Horizon, Key};
+use crate::shard::{Catalog, Key};
 
 /// What this replica has done as a leader.
 #[derive(Default)]
@@ -73,9 +73,7 @@ impl Replica {
             return Ok(());
         }
         if let Some(Published { base, .. }) = Published::last_of_others(bucket, cluster, self.group).await? {
-            let unreadable = |error| self.problem(format!("cannot read its forebear's marks: {error}"));
-            let (_, rest) = postcard::take_from_bytes::<Horizon>(&base.state).map_err(unreadable)?;
-            let (_, marks) = super::read_from_base(rest).map_err(unreadable)?;
+            let (_, marks) = super::read_published(&base).map_err(|error| self.problem(error))?;
             self.mark_held(marks.with(Mark::Kept).map(|(trace, _)| trace).collect(), Mark::Kept).await?;
         }
         Ok(bucket.write_record(&done, FIRST_VERSION, &()).await?)
@@ -111,6 +109,7 @@ impl Replica {
             return Ok(());
         }
         let (version, cluster) = (self.context.view.cluster_version(), self.context.layout()?.cluster);
+        self.check_same_bucket(bucket, &*self.shelf(0).await?).await?;
         if !new.is_empty() && !cluster.is_trial() {
             let path = format!("{}/{cluster}/{:032x}", self.deletions_folder(), xxh3_128(&crate::encode(&new)));
             bucket.write_record(&path, version, &new).await?;

@@ -34,6 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Replica;
 use super::lookup::Lookup;
 use crate::beat::{self, BEAT};
+use crate::disk::log::Base;
 use crate::shard::{History, Horizon};
 
 /// How long a question waits for this replica to catch up, before another is asked.
@@ -218,8 +219,10 @@ impl Replica {
             }
             index.docket.set_moved(docket, moved.through);
         }
-        // The leader's next move waits for this shelf, so none of its copies is removed.
-        folder.tidy(&shelf).await;
+        // The leader's next move waits for this shelf, so none of its copies is removed. A replay's later moves do not wait.
+        if self.applied() >= self.log.committed_at_start() && self.last_move().is_some_and(|(_, last)| last == moved) {
+            folder.tidy(&shelf).await;
+        }
         self.shelving.shelf.send_replace(shelf);
         Ok(())
     }
@@ -295,6 +298,11 @@ impl Replica {
 /// What [`Replica::for_base`] gave.
 fn read_from_base(state: &[u8]) -> postcard::Result<(Option<(u64, Moved)>, Marks)> {
     if state.is_empty() { Ok(<_>::default()) } else { postcard::from_bytes(state) }
+}
+
+/// The same, out of a shard's whole base.
+pub fn read_published(base: &Base) -> postcard::Result<(Option<(u64, Moved)>, Marks)> {
+    read_from_base(postcard::take_from_bytes::<Horizon>(&base.state)?.1)
 }
 
 async fn cards(

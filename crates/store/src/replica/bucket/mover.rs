@@ -144,6 +144,7 @@ impl Replica {
             return restless.map_or(Ok(()), |(_, trace)| Err(waiting(trace)));
         }
 
+        self.check_same_bucket(&folder.bucket, &shelf).await?;
         manifest.through = if due.is_some() { survey.through } else { manifest.through };
         if !manifest.owners.contains(&prefix.owner) {
             manifest.owners.push(prefix.owner);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use backtrail_api::Unavailable;
-use backtrail_archive::{Folder, Prefix, Shelf};
+use backtrail_archive::{Bucket, Error, Folder, Prefix, Shelf};
 use futures::future::try_join_all;
 use openraft::LogIdOptionExt;
 use xxhash_rust::xxh3::xxh3_64;
@@ -28,6 +28,15 @@ impl Replica {
     pub(super) fn owners(&self, shelf: &Shelf) -> Result<Vec<u64>, Unavailable> {
         let (own, is_trial) = (self.owner()?, self.context.layout()?.cluster.is_trial());
         Ok(shelf.manifest.owners.iter().copied().filter(|&owner| owner != own && !is_trial).chain([own]).collect())
+    }
+
+    /// Fails unless the bucket has the shard's manifest. A mistyped bucket would take parts, and pass for one that is erased.
+    pub(super) async fn check_same_bucket(&self, bucket: &Bucket, shelf: &Shelf) -> Result<(), Unavailable> {
+        let Some(name) = shelf.name else { return Ok(()) };
+        if Error::Missing(name).is_expiry(self.context.expiry_by_clock()) || bucket.has(&name.to_string()).await? {
+            return Ok(());
+        }
+        Err(self.problem(format!("has moved traces to another bucket than this, which lacks {name}: check --bucket")))
     }
 
     /// As the leader, deletes expired objects, unless it has `swept` in this hour.

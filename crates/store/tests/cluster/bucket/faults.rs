@@ -380,3 +380,24 @@ async fn nothing_is_written_in_place_of_a_folder_that_is_not_mounted() {
     rig.until_off_the_disks().await;
     rig.check_stored().await;
 }
+
+#[tokio::test]
+async fn nothing_moves_to_a_mistyped_bucket_and_nothing_counts_as_erased_there() {
+    let mut rig = Rig::start(1, 1).await;
+    let (deleted, secret) = rig.leak(None).await;
+    rig.move_all(1).await;
+    let (due, wrong) = (rig.store(2).await, Arc::<super::Objects>::default());
+    rig.cluster.stores[0].config.bucket = Some(wrong.shared());
+    rig.restart_all().await;
+    rig.ask("DELETE", deleted, "").await;
+    rig.skip(4 * HOUR_S);
+    let overdue = async |rig: &Rig| rig.cluster.series(0, "bucket_overdue_seconds").await;
+    until("it is overdue", async || overdue(&rig).await > Some(HOUR_S as u64)).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(wrong.all().await.is_empty() && rig.has_prior(due[0]).await);
+
+    rig.cluster.stores[0].config.bucket = Some(rig.objects.shared());
+    rig.until_off_the_disks().await;
+    until("it is erased", async || !rig.objects.all().await.iter().any(|(_, it)| secret.is_in(it))).await;
+    rig.check_stored().await;
+}

@@ -79,8 +79,9 @@ impl Objects {
         }
     }
 
-    async fn admit(&self, path: &Path) -> Result<()> {
-        let earlier = if is_record(path) {
+    /// Only a request that carries an object's content is counted.
+    async fn admit(&self, path: &Path, is_head: bool) -> Result<()> {
+        let earlier = if is_record(path) || is_head {
             0
         } else {
             let mut requests = self.requests.lock().unwrap();
@@ -116,13 +117,13 @@ impl std::fmt::Display for Objects {
 #[async_trait]
 impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        self.admit(path).await?;
+        self.admit(path, false).await?;
         let bin = (*self.fault.borrow() == Fault::Forgetful).then(InMemory::new);
         bin.as_ref().unwrap_or(&self.memory).put_opts(path, payload, options).await
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.admit(path).await?;
+        self.admit(path, options.head).await?;
         self.memory.get_opts(path, options).await
     }
 

@@ -136,3 +136,31 @@ async fn disks_that_go_back_deny_no_trace_and_delete_none_of_the_objects_that_th
     rig.cluster.restore(&new).await;
     rig.cluster.check(&[0], &in_new).await;
 }
+
+#[tokio::test]
+async fn a_restore_refuses_a_bucket_that_lacks_an_object() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut rig = Rig::start_with(1, 1, Some(Location::Folder(dir.path().into()))).await;
+    let traces = rig.store(2).await;
+    rig.move_all(2).await;
+    rig.until_published(1).await;
+    rig.cluster.empty(&[0]).await;
+    let mut objects = files(dir.path());
+    objects.retain(|file| file.components().any(|it| it.as_os_str() == "error" || it.as_os_str() == "any"));
+    objects.sort_by_key(|file| file.metadata().unwrap().len());
+    assert_eq!(objects.len(), 3, "the guide, the manifest and the data");
+    for object in &objects {
+        let content = std::fs::read(object).unwrap();
+        std::fs::remove_file(object).unwrap();
+        let refusal = rig.cluster.try_restore(&[url(dir.path())], false).await.unwrap_err();
+        assert!(refusal.contains("lacks the object"), "{refusal}");
+        std::fs::write(object, content).unwrap();
+    }
+    std::fs::remove_file(&objects[2]).unwrap();
+    rig.cluster.try_restore(&[url(dir.path())], true).await.unwrap();
+    rig.cluster.settle().await;
+    assert_eq!(rig.cluster.try_read(0, traces[0]).await.unwrap_err().0, 503);
+    rig.writer = rig.writer.restarted(&rig.cluster);
+    rig.store(1).await;
+    rig.cluster.check(&[0], &rig.writer.stored).await;
+}
