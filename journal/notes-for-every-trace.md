@@ -65,8 +65,27 @@ The roll call's first run is left out. It was the fresh machine's first, its CPU
 
 Those runs were meant to stand by, and did not. Weights come and go as a tier starts, which counted as a failover and put standing by off for a minute. That now ends when the weight is back.
 
+That was not measured again on real links. In the simulator, with 60 hosts and one death among six coordinators, hosts got 12,661 fingerprints in the next three seconds without standing by, and 38,196 without notes.
+With it they get under a tenth of that, which a test requires.
+
+The lab's `tier-upgrade` from 0.7.0 passed twice at 24 hosts, untimed and with `--notes always`. In the run whose metrics were read, 0.7.0's agents sent their histories, and a new coordinator narrowed nearly every trace after two seconds.
+
+## The rival
+
+Commit d4d841fc has it as `crates/wire/examples/relayed_rounds.rs`. It plays one coordinator's rounds to 2,000 sockets on loopback, with no TLS and no failover. A host checks the body's SHA-256 and decodes it, and does no more.
+Each cell has the direct roll call, then the rival. Cores are the median of three runs on a crowded machine.
+
+| flagged | bytes that the coordinator sends for a trace | its cores | the relays' cores | the hosts' cores |
+| --- | --- | --- | --- | --- |
+| 0.1% | 9,360; 1,294 | 0.06; 0.07 | 0; 0.07 | 0.04; 0.06 |
+| 1.1% | 8,254; 128 | 0.07; 0.07 | 0; 0.07 | 0.07; 0.11 |
+| 5% | 7,709; 37 | 0.07; 0.07 | 0; 0.06 | 0.24; 0.34 |
+
+So the rival spares a coordinator's link as well as notes do, sends less across zones, and gives up no reach. It lost because it adds to the hosts' work where notes remove it, and because it needs a new role.
+
 ## What is left
 
+- **The cost of notes at a real fleet's rate of unflagged requests is only computed.** So is their memory: up to 700 MB on each of six coordinators in a storm.
 - A host that returns from an outage notes all that it has recorded since. A zone's return may overflow the past, and undated traces then go to every host for 77 s. That was not run.
 - A storm in a fleet that was under the threshold pays for roll calls and histories together, for up to 9 s.
 - The tier does not know zones. So if two of six coordinators die, a fifth of their slots have no standby.
