@@ -79,6 +79,8 @@ pub struct Stats {
     /// Sent to the store. One changes the gaps of many traces.
     pub rulings: u64,
     pub conflicts: u64,
+    /// Traces that it has dropped, since another coordinator had them too.
+    pub spares: u64,
     pub chunks: u64,
     /// Offers and traces refused here, by class. The ledger also counts what agents refuse.
     pub refused: [u64; 3],
@@ -128,7 +130,7 @@ impl Stats {
         }
         sum!(offers, rolled, held, complete, unverified, partial, later_revisions, conflicts, chunks);
         sum!(verdicts, traces, backlog, inherited, settling, held_bytes, in_hand_bytes);
-        sum!(refused_related, first_export_gaps, revisits, prior_reads);
+        sum!(refused_related, first_export_gaps, revisits, prior_reads, spares);
         sum!(arrivals, begun, walking);
         self.skipped_waits = std::array::from_fn(|skip| parts.clone().map(|part| part.skipped_waits[skip]).sum());
         self.reopened = std::array::from_fn(|reason| parts.clone().map(|part| part.reopened[reason]).sum());

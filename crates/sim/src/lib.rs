@@ -18,6 +18,8 @@ mod oracle;
 mod overload_tests;
 #[cfg(test)]
 mod own_word_tests;
+#[cfg(test)]
+mod pressure_tests;
 mod recording;
 mod scenario;
 mod staging;

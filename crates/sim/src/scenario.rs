@@ -102,6 +102,10 @@ pub enum FaultKind {
     SlowCoordinatorLink {
         bytes_per_s: u64,
     },
+    /// The coordinator's link is narrow, and carries its seals too.
+    CapCoordinator {
+        seals_per_s: u64,
+    },
     SlowCoordinatorCpu {
         per_message: Time,
     },

@@ -137,6 +137,10 @@ pub enum ToCoordinator {
     Stays(Vec<crate::stays::KeptStay>),
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     Ancestry(crate::ancestry::FromHost),
+    /// Another coordinator or the store has all of this host's records and triggers. Once every host of the trace has said so,
+    /// this one drops it with [`Outcome::Later`].
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Spare(TraceId),
 }
 
 /// What a restored pool had counted under its old epoch when it took a new one.

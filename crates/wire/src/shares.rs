@@ -50,6 +50,12 @@ impl Shares {
         self.wanted >= Share::ALL
     }
 
+    /// Whether it should take a trace that its `owner` has no time for. A busy one relieves only an owner that has lost its capacity.
+    pub fn can_relieve(self, owner: Self, trace: TraceId) -> bool {
+        let is_sound = self.kept >= Share::ALL && self.highest_shed().is_none();
+        self.has_room() || (owner.kept < Share::ALL && is_sound && self.wanted.has(trace))
+    }
+
     pub fn of(self, rank: Rank) -> Share {
         match rank {
             Rank::Related | Rank::Slow => self.slow,

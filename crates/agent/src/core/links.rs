@@ -86,6 +86,8 @@ pub struct Link {
     /// Its lists of suspects, and when it last told of them or was asked for a sign of life.
     pub standing: backtrail_wire::ancestry::Standing,
     pub standing_ms: u64,
+    /// It can be sent [`ToCoordinator::Spare`].
+    pub knows_spares: bool,
     pub follower: super::notes::Follower,
     pub out: Vec<ToCoordinator>,
 }
@@ -193,7 +195,9 @@ impl Links {
             return Some(best.0);
         }
         let is_refused_error = own_rank == Rank::Error && !best.1.shares.errors.has(trace);
-        let has_room = |link: &Link| link.shares.has_room() || is_refused_error && link.shares.errors >= Share::ALL;
+        let has_room = |link: &Link| {
+            link.shares.can_relieve(best.1.shares, trace) || is_refused_error && link.shares.errors >= Share::ALL
+        };
         let roomy = usable.filter(|(_, link)| has_room(link) && link.weight > 0 && !link.draining);
         Some(roomy.max_by_key(rank).unwrap_or(best).0)
     }
@@ -219,7 +223,7 @@ impl Links {
         match link.weight {
             // In a starved tier every sync is late, and each coordinator loses its weight in turn.
             0 => others.next().is_some() && self.patience_ms() == 0,
-            _ => !link.shares.kept.has(trace) && others.any(|other| other.shares.has_room()),
+            _ => !link.shares.kept.has(trace) && others.any(|other| other.shares.can_relieve(link.shares, trace)),
         }
     }
 

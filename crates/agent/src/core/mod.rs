@@ -45,6 +45,7 @@ mod saved;
 mod senders;
 mod shedding;
 mod sources;
+mod spares;
 mod steps;
 mod stopping;
 mod stream;
@@ -409,7 +410,10 @@ impl Agent {
             | ToAgent::HeardOf { .. }
             | ToAgent::Reported { .. } => {}
             ToAgent::LostEntries(lost) => self.note_lost_entries(link, lost),
-            ToAgent::ClusterVersion(version) => self.note_cluster_version(link, version),
+            ToAgent::ClusterVersion(version) => {
+                self.links[link].knows_spares = version.0 >= 12;
+                self.note_cluster_version(link, version);
+            }
             ToAgent::Ancestry(message) => self.take_ancestry(link, *message),
             ToAgent::Question(question) => self.take_question(link, &question),
             ToAgent::Follow(wanted) => self.follow(link, *wanted),

@@ -44,6 +44,9 @@ impl Links {
         let Some(offered) = pin.offered else { return Standing::Lapsed { leaves: None } };
         let has_ended = |timer| pin.due_ms(timer).is_some_and(|due_ms| due_ms <= now_ms);
         let (place, link) = (usize::from(offered.link), &self[usize::from(offered.link)]);
+        if self.keeper(pin).is_some_and(|keeper| keeper != place) {
+            return Standing::Lapsed { leaves: None };
+        }
         let is_leaving = self.has_lost(link, pin.trace);
         let leaves = is_leaving.then_some(place);
         let is_first = Some(offered.at_ms) < pin.due_ms(Timer::SecondOffer);
@@ -77,8 +80,12 @@ impl Agent {
             let Some(pin) = self.pins.get_mut(hash) else { continue };
             if std::mem::take(&mut pin.listing.touched) {
                 self.links.schedule(hash, pin);
+                let is_shared = pin.subscriptions.len() > 1;
                 let due_ms = self.review(hash);
                 self.pins.set_timer(hash, due_ms);
+                if is_shared && let Some(pin) = self.pins.get_mut(hash) {
+                    self.links.tell_spares(pin);
+                }
             }
         }
         (0..self.links.len()).for_each(|link| self.offer_waiting(link));
@@ -156,7 +163,7 @@ impl Agent {
         };
         let caller = if is_late_work { self.roll_caller(hash, trace) } else { None };
         let pin = self.pins.get_mut(hash)?;
-        let owner = second.or(caller).or_else(|| self.links.owner(trace, Some(pin), now_ms));
+        let owner = self.links.keeper(pin).or(second).or(caller).or_else(|| self.links.owner(trace, Some(pin), now_ms));
         let Some(owner) = owner.filter(|&owner| self.links[owner].is_live()) else {
             // A silent coordinator keeps its offer while no other can take it. If it is only behind, it has the offer, and
             // a repeat of its whole queue would silence it again.

@@ -92,6 +92,9 @@ impl Agent {
         let must_wait = taken == 0 && !has_covered && pin.pending.iter().any(|pending| pending.unsettled() == 0);
         let standing = Offered { link: link as u16, at_ms: now_ms, repeats: 0, moves: 0, answered: false };
         self.links.set_offered(pin, must_wait.then_some(standing), now_ms);
+        if ended.is_some() && pin.pending.is_empty() && !pin.revisions.unstored && !pin.records.evicted {
+            self.links.call_spare(pin, None);
+        }
         // The revision may have been sealed before it heard of an eviction.
         let ending = if pin.revisions.unstored || pin.records.evicted { Ending::Unsure } else { Ending::Stored(class) };
         // What was put off before this stream is now stored, or the pin answers for it.

@@ -214,6 +214,7 @@ impl Agent {
             is_repeat,
             ..piece
         }));
+        self.links.tell_spares(pin);
         self.follow_links(hash);
         work
     }

@@ -32,11 +32,17 @@ const RECOVERY: f64 = 0.5;
 const PROBED_FOR: Micros = millis(10_000);
 /// Beyond its wait for a first export, a trace should take this long. Further ones go to a peer that has room.
 const WANTED_DELAY: Micros = millis(1_500);
-/// Work that has waited no longer than this gives no trace to a peer. Nor does a pause or a failover, which say nothing
-/// of the rate after them.
-const STUMBLE: Micros = millis(500);
-/// A coordinator that gives traces to its peers keeps this much work. It must still seal the others, in case a host has died.
-const KEPT: Micros = millis(3_000);
+/// A coordinator that is short wants this share of its capacity. At all of it, errors would keep slow seals waiting for good.
+const WANTED_LOAD: f64 = 0.85;
+/// A measure begins from the recent rate, as if that had been measured for this long. So one lump of commits decides nothing.
+const BEGUN_WITH: Micros = millis(300);
+/// A coordinator gives traces to its peers once they would take this long beyond that wait, and work has waited for so long.
+const MOVED_AT: (Micros, Micros) = (millis(3_000), millis(500));
+/// It must also have fallen to this share of a rate that it took with ease. Peers would be no quicker with the backlog
+/// of a stall or a failover.
+const SLOWED_TO: f64 = 0.7;
+/// A coordinator that gives traces to its peers keeps this much work. Dropping the others takes its time too.
+const KEPT: Micros = millis(1_500);
 const FEW_TRACES: u64 = 100;
 /// An excess is worked off in about this time.
 const SETTLES_IN: Micros = millis(2_000);
@@ -51,6 +57,9 @@ const QUEUED_COUNTS: f64 = 4.0;
 const CALM_FOR: Micros = millis(7_000);
 /// Errors are shed only once they alone have exceeded the capacity for this long. A burst is over sooner.
 const ERRORS_LASTING: Micros = millis(7_000);
+/// A trace crosses a dozen hosts, so most traces cross those that have this share of the messages. Fewer hosts refuse only their
+/// own traces, since a share of the IDs would mostly refuse others'.
+const MOSTLY_CROWDED: f64 = 1.0 / 12.0;
 /// The traces of this share show how many there are in all.
 const LEAST_SHARE: f64 = 1.0 / 64.0;
 /// A trace of a class that is being shed is refused once it has waited this long in a queue.
@@ -67,7 +76,7 @@ pub enum Bottleneck {
     Commits,
 }
 
-/// Counts of the traces that have come in good time. A failover's are no sign of a lasting load.
+/// Counts of the traces that have come in good time, or in a flood. A failover's are no sign of a lasting load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Arrivals {
     /// New traces within each of the [`Shares`].
@@ -127,8 +136,10 @@ pub(crate) struct Load {
     pub inherited: u64,
     /// The usual wait for a first export.
     pub export_wait: Micros,
-    /// Hosts that many traces cross will soon be short of pins.
-    pub are_hosts_crowded: bool,
+    /// The share of its messages that go to hosts which will soon be short of pins.
+    pub crowded_share: f64,
+    /// Its last pause was a [stall](super::RunningClock), and it can seal nothing until the store has answered.
+    pub awaits_roster: bool,
     /// Many hosts have lately answered late, and not just fallen silent.
     pub are_many_heard_slowly: bool,
 }
@@ -152,11 +163,14 @@ pub(crate) struct Capacity {
     crowded: Spell,
     limited: Spell,
     shed_at: Instant,
-    paused_at: Instant,
+    errors_shed_at: Instant,
+    inherited_at: Instant,
     /// A trace that has waited since before then did not come with the present flood, and is only delayed.
     flood_from: Instant,
     /// The highest rate of the last minute or so.
     best_per_s: f64,
+    /// The traces that it pulled when it last had had room for a while.
+    easy_per_s: f64,
     crawled_at: Instant,
     /// Those of each recent period, newest first.
     shares: [Shares; HEARD_IN_PERIODS],
@@ -180,9 +194,11 @@ impl Default for Capacity {
             crowded: Spell::default(),
             limited: Spell::default(),
             shed_at: LONG_AGO,
-            paused_at: LONG_AGO,
+            errors_shed_at: LONG_AGO,
+            inherited_at: LONG_AGO,
             flood_from: LONG_AGO,
             best_per_s: 0.0,
+            easy_per_s: 0.0,
             crawled_at: LONG_AGO,
             shares: Default::default(),
             is_exceeded: false,
@@ -227,6 +243,11 @@ impl Capacity {
         traces < FLOOD_BACKLOG.0 || (now - self.measured_at > CALM_FOR && self.crowded.has_lasted(CALM_FOR, now))
     }
 
+    /// Its hosts have lately answered very late, though it had hardly any traces.
+    pub(crate) fn crawls(&self, now: Instant) -> bool {
+        now - self.crawled_at < PROBED_FOR
+    }
+
     pub(crate) fn bottleneck(&self) -> Bottleneck {
         self.bottleneck
     }
@@ -259,13 +280,13 @@ impl Capacity {
         }
         while self.recent_errors.pop_front_if(|&mut (at, _)| now - at > ERRORS_LASTING).is_some() {}
         let waiting = load.queued + windows.1.waiting() as u64;
-        self.queued.note(load.queued > 0, now);
+        self.queued.note(load.queued > 0 && !load.awaits_roster, now);
         self.waiting.note(waiting > 0 && !windows.1.is_out(now), now);
-        self.crowded.note(load.are_hosts_crowded, now);
-        self.paused_at = if elapsed > STUMBLE || load.inherited > 0 { now } else { self.paused_at };
-        self.measure(windows, elapsed, now);
+        self.crowded.note(load.crowded_share > 0.0, now);
+        self.inherited_at = if load.inherited > 0 { now } else { self.inherited_at };
+        self.measure(load, windows, elapsed, now);
 
-        self.limited.note(self.bottleneck != Bottleneck::None, now);
+        self.limited.note(self.bottleneck != Bottleneck::None && !load.awaits_roster, now);
         self.is_exceeded = slow + errors + other > self.per_s;
 
         let mut shares = Shares::default();
@@ -274,28 +295,35 @@ impl Capacity {
             let traces = load.traces as f64 + (QUEUED_COUNTS - 1.0) * load.queued as f64;
             let room = self.room_beside(traces, load.export_wait, IN_A_FLOOD) - other;
             let are_errors_lasting = self.recent_errors.iter().all(|&(_, per_s)| per_s > self.proven_per_s());
-            if are_errors_lasting || told.errors < Share::ALL {
+            if are_errors_lasting || now - self.errors_shed_at < CALM_FOR {
                 shares.errors = share_of(room, errors);
             }
             shares.slow = if shares.errors < Share::ALL { Share::NONE } else { share_of(room - errors, slow) };
         }
-        // An overload can fill the hosts' pins before its first pack is due. To end the waits then would double the work.
-        if load.are_hosts_crowded && load.traces >= FLOOD_BACKLOG.0 && !windows.1.is_out(now) {
-            shares.slow = shares.slow.min(Share::of(LEAST_SHARE));
+        // An overload can fill the hosts' pins before its first pack is due. To end the waits then would double the work, so
+        // traces are taken only as fast as commits free their pins.
+        if load.crowded_share >= MOSTLY_CROWDED && load.traces >= FLOOD_BACKLOG.0 && !windows.1.is_out(now) {
+            shares.slow = shares.slow.min(share_of(IN_A_FLOOD.0 * windows.1.per_s() - errors - other, slow));
+        }
+        if shares.errors < Share::ALL {
+            self.errors_shed_at = now;
         }
         if shares.slow < Share::ALL {
             self.shed_at = now;
         }
         let room = self.room_beside(load.traces as f64, load.export_wait, (0.0, f64::INFINITY));
         let is_short = self.bottleneck != Bottleneck::None || own + other > self.per_s || told.wanted < Share::ALL;
-        let room = if is_short { room.min(IN_A_FLOOD.1 * self.per_s) } else { f64::INFINITY };
+        // An heir's peers have as much to pull as it has.
+        let is_heir = now - self.inherited_at < 3 * PROBED_FOR && self.bottleneck != Bottleneck::Commits;
+        let most = if is_heir { IN_A_FLOOD.1 } else { WANTED_LOAD };
+        let room = if is_short { room.min(most * self.per_s) } else { f64::INFINITY };
         shares.kept = self.share_to_keep(load, now);
         shares.wanted = share_of(room - other, own).min(shares.slow).min(shares.kept);
         // So few traces fill no window and show no rate. If their hosts answer late all the same, a peer may do better.
         if windows.0.are_hosts_very_late() && load.are_many_heard_slowly && load.traces < FEW_TRACES {
             self.crawled_at = now;
         }
-        if now - self.crawled_at < PROBED_FOR {
+        if self.crawls(now) {
             shares.wanted = shares.wanted.min(Share::of(LEAST_SHARE));
         }
         if now - self.measured_at < NO_ROOM_FOR || load.inherited > 0 || now - self.crawled_at < 2 * PROBED_FOR {
@@ -307,7 +335,7 @@ impl Capacity {
         is_news
     }
 
-    fn measure(&mut self, (pulls, commits): (&Pulls, &Commits), elapsed: Micros, now: Instant) {
+    fn measure(&mut self, load: Load, (pulls, commits): (&Pulls, &Commits), elapsed: Micros, now: Instant) {
         let rates = [pulls.per_s(), commits.per_s()];
         for (place, per_s) in rates.into_iter().enumerate() {
             follow(&mut self.lately_per_s[place], per_s, elapsed, MEASURED_OVER);
@@ -316,6 +344,9 @@ impl Capacity {
         let proven_per_s = self.usual_per_s[0].min(self.usual_per_s[1]);
         follow(&mut self.best_per_s, proven_per_s, elapsed, 6 * PROBED_FOR);
         self.best_per_s = self.best_per_s.max(proven_per_s);
+        if load.awaits_roster {
+            return;
+        }
         let (bottleneck, done_per_s) = if commits.is_behind(now) {
             (Bottleneck::Commits, done(rates))
         } else if self.has_standing_queue(now) && !commits.is_out(now) {
@@ -324,11 +355,13 @@ impl Capacity {
             self.bottleneck = Bottleneck::None;
             return self.grow(elapsed, now);
         };
+        if self.measured_for < BEGUN_WITH || self.per_s.is_infinite() {
+            (self.per_s, self.measured_for) = (done_per_s.max(done(self.lately_per_s)), BEGUN_WITH);
+        }
         self.measured_for = (self.measured_for + elapsed).min(MEASURED_OVER);
         let weight = seconds(elapsed.min(self.measured_for)) / seconds(self.measured_for);
-        let former = if self.per_s.is_finite() { self.per_s * (1.0 - weight) } else { 0.0 };
-        (self.per_s, self.bottleneck, self.measured_at) =
-            ((former + weight * done_per_s).max(LEAST_PER_S), bottleneck, now);
+        self.per_s = (self.per_s + weight * (done_per_s - self.per_s)).max(LEAST_PER_S);
+        (self.bottleneck, self.measured_at) = (bottleneck, now);
     }
 
     /// While no work waits, what was measured counts for ever less.
@@ -339,6 +372,7 @@ impl Capacity {
             false => GROWTH.1,
         };
         let [pulled, committed] = self.lately_per_s;
+        self.easy_per_s = if self.shares().has_room() { pulled } else { self.easy_per_s };
         self.per_s = (self.per_s * (growth * seconds(elapsed)).exp()).max(pulled.min(committed));
         self.measured_for = (self.measured_for - elapsed / 3).max(Micros::ZERO);
         if now - self.measured_at > 3 * PROBED_FOR {
@@ -353,9 +387,14 @@ impl Capacity {
 
     /// A trace that moves is pulled twice, so none does unless the last of them would be late.
     fn share_to_keep(&self, Load { traces, export_wait, .. }: Load, now: Instant) -> Share {
-        let is_late = traces as f64 > self.per_s * seconds(export_wait + FLOOD_DELAY);
-        let is_lasting = self.limited.has_lasted(STUMBLE, now) && now - self.paused_at > CALM_FOR;
-        if is_late && is_lasting { share_of(self.per_s * seconds(KEPT), traces as f64) } else { Share::ALL }
+        let is_late = traces as f64 > self.per_s * seconds(export_wait + MOVED_AT.0);
+        let is_lasting = self.limited.has_lasted(MOVED_AT.1, now) && now - self.inherited_at > CALM_FOR;
+        let has_slowed = self.per_s < SLOWED_TO * self.easy_per_s;
+        if is_late && is_lasting && has_slowed {
+            share_of(self.per_s * seconds(KEPT), traces as f64)
+        } else {
+            Share::ALL
+        }
     }
 
     /// A burst, a failover, a stall and an outage each leave a backlog too, but one that drains.

@@ -13,7 +13,6 @@ use slab::Slab;
 
 use super::mean::{Rate, follow, seconds};
 use super::{Place, Queue};
-use crate::fleet::quantile;
 use crate::time::{DELIVERY, Instant, Micros, millis};
 
 /// Commits are *queued* once even the quickest quarter has taken this long, in so many periods in a row. A stalled shard delays
@@ -21,14 +20,20 @@ use crate::time::{DELIVERY, Instant, Micros, millis};
 const QUEUED: (Micros, u32) = (millis(300), 3);
 /// The window holds what is committed in this time: while commits are queued, and otherwise.
 const WINDOW: (Micros, Micros) = (millis(1_400), millis(6_000));
+/// On a full link the slowest quarter of the commits takes up to one more than so many times as long as the quickest.
+const USUAL_SPREAD: f64 = 0.7;
 /// It also holds what is committed in so many times a commit that no pack holds up.
 const UNQUEUED_COMMITS: i64 = 3;
 /// The least window: while this coordinator's link or CPU has a queue, and while only the store can have one. A store may be
 /// slow at any load.
 const LEAST: (usize, usize) = (400, 8_000);
-/// A seal that is unanswered for this long, and for so many usual commits, waits for a shard with no leader. It must hold up no
+/// A seal that is unanswered for this long, and for so many usual commits, waits for a shard that has stalled. It must hold up no
 /// other shard's.
-const STUCK_AFTER: (Micros, i64) = (millis(2_000), 4);
+const STUCK_AFTER: (Micros, i64) = (millis(500), 4);
+/// A store that has committed nothing for this long shows no time for a commit.
+const IDLE_AFTER: Micros = millis(2_000);
+/// The answers of this long replace what is known of a commit's time. Fewer may be those of small packs alone.
+const TELLING: Micros = millis(300);
 /// The quickest sync of about so many shows how long a commit takes that no pack holds up.
 const SYNCS: usize = 4;
 /// A seal that has waited this long is late, whatever its place.
@@ -41,6 +46,7 @@ const BEHIND_BY: Micros = millis(700);
 #[derive(Debug, Default)]
 pub(crate) struct Commits {
     waiting: Slab<(Place, Arc<Seal>)>,
+    seats: HashMap<Ticket, usize>,
     queue: Queue,
     /// The traces that have lately been offered to a peer too, and when.
     withdrawn: HashMap<TraceId, Instant>,
@@ -52,13 +58,16 @@ pub(crate) struct Commits {
     rate: Rate,
     /// The same over a longer time, which outlasts a stall.
     steady_per_s: f64,
-    /// How long each of this period's has taken, and the median of the last period that had one.
+    /// How long each of this period's has taken, and lately the quartiles.
     samples: Vec<Micros>,
+    quick: Micros,
+    slow: Micros,
     median: Micros,
     queued_periods: u32,
     /// How many more may leave out of turn in this period.
     out_of_turn: usize,
     pub is_queue_here: bool,
+    pub highest_shed: Option<Rank>,
     answered_at: Instant,
     syncs: [Micros; SYNCS],
 }
@@ -97,7 +106,15 @@ impl Commits {
 
     /// Slow traces may fill only half of it.
     fn lowest_rank_to_send(&self) -> Option<Rank> {
-        let time = if self.are_queued() { WINDOW.0 } else { WINDOW.1 };
+        // Seals that take far longer than the quickest wait for stalled shards, and not in a queue.
+        let spread = (seconds(self.slow) / seconds(self.quick) - USUAL_SPREAD).max(1.0);
+        let time = match self.highest_shed {
+            _ if !self.are_queued() => WINDOW.1,
+            None => Micros((WINDOW.0.0 as f64 * spread) as i64).min(WINDOW.1),
+            // Errors then wait as slow traces otherwise do, and need the same short way to be in time.
+            Some(Rank::Error) => WINDOW.0 / 2,
+            Some(_) => WINDOW.0,
+        };
         let least = if self.is_queue_here { LEAST.0 } else { LEAST.1 };
         let unqueued = self.syncs.into_iter().min().unwrap_or_default();
         let window = self.rate.per_s.max(self.steady_per_s) * seconds(time.max(UNQUEUED_COMMITS * unqueued));
@@ -115,7 +132,9 @@ impl Commits {
         let is_spare = seal.base == 0 && self.withdrawn.remove(&seal.trace).is_some();
         let (class, kind) = if is_spare { (Class::Slow, Trigger::RELATED) } else { (seal.class, kind) };
         let place = Place { class, kind, since: now };
-        self.queue.push(place, self.waiting.insert((place, seal)));
+        let (ticket, seat) = (seal.attempt.ticket, self.waiting.insert((place, seal)));
+        self.seats.insert(ticket, seat);
+        self.queue.push(place, seat);
         None
     }
 
@@ -144,8 +163,15 @@ impl Commits {
         overdue.into_iter().map(|seat| self.remove(seat).attempt).collect()
     }
 
+    /// Takes out a seal, if it still waits.
+    pub(crate) fn take_back(&mut self, ticket: Ticket) -> Option<Attempt> {
+        let seat = *self.seats.get(&ticket)?;
+        Some(self.remove(seat).attempt)
+    }
+
     fn remove(&mut self, seat: usize) -> Arc<Seal> {
         let (place, seal) = self.waiting.remove(seat);
+        self.seats.remove(&seal.attempt.ticket);
         self.queue.remove(place, seat);
         seal
     }
@@ -181,10 +207,17 @@ impl Commits {
     pub(crate) fn end_period(&mut self, elapsed: Micros, now: Instant) {
         self.rate.note(self.answered, elapsed);
         follow(&mut self.steady_per_s, self.rate.per_s, elapsed, LONGEST_IN_TIME);
-        let former = if now - self.answered_at < STUCK_AFTER.0 { self.median } else { Micros::ZERO };
-        self.median = quantile(&mut self.samples, 2).unwrap_or(former);
-        if let Some(quick) = quantile(&mut self.samples, 4) {
-            self.queued_periods = if quick > QUEUED.0 { self.queued_periods.saturating_add(1) } else { 0 };
+        let weight = (self.samples.len() as f64 / (self.steady_per_s * seconds(TELLING))).min(1.0);
+        self.samples.sort_unstable();
+        for (time, quarters) in [&mut self.quick, &mut self.median, &mut self.slow].into_iter().zip(1..) {
+            let former = if now - self.answered_at < IDLE_AFTER { *time } else { Micros::ZERO };
+            let moved = |&sample: &Micros| former + Micros(((sample - former).0 as f64 * weight) as i64);
+            *time = self.samples.get(self.samples.len() * quarters / 4).map_or(former, moved);
+        }
+        if !self.samples.is_empty() {
+            // To widen the window while seals wait would send seconds of them at once.
+            let is_queued = self.quick > QUEUED.0 || (self.are_queued() && self.waiting() > 0);
+            self.queued_periods = if is_queued { self.queued_periods.saturating_add(1) } else { 0 };
         }
         self.samples.clear();
         self.out_of_turn = 1 + (OUT_OF_TURN * self.rate.per_s * seconds(super::PERIOD)) as usize;

@@ -5,6 +5,7 @@
 
 mod admitted;
 mod capacity;
+mod clock;
 mod commits;
 mod holds;
 mod mean;
@@ -18,6 +19,7 @@ mod tests;
 pub(crate) use admitted::Admitted;
 pub use capacity::Bottleneck;
 pub(crate) use capacity::{Arrivals, Capacity, Load};
+pub(crate) use clock::RunningClock;
 pub(crate) use commits::Commits;
 pub(crate) use holds::{HOLD_AFTER, Holds, RENEW_HOLDS_EVERY, most_held};
 pub(crate) use offers::Offers;

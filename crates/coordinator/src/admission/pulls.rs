@@ -34,6 +34,8 @@ pub(crate) struct Pulls {
     round_trip: Micros,
     /// The part of a round trip that is not queueing.
     usual_round_trip: Option<Micros>,
+    /// The rest of it, or how late the last review was if that is more.
+    delay: Micros,
     late_periods: u32,
     /// How long ago the busy hosts' answers last queued, and the quickest hosts' too.
     unqueued_for: [Micros; 2],
@@ -49,6 +51,7 @@ impl Default for Pulls {
             pulled,
             round_trip,
             usual_round_trip,
+            delay: Micros::ZERO,
             late_periods,
             unqueued_for: [NEVER - Instant::START; 2],
             probe,
@@ -63,6 +66,10 @@ impl Pulls {
 
     pub(crate) fn round_trip(&self) -> Micros {
         self.round_trip
+    }
+
+    pub(crate) fn delay(&self) -> Micros {
+        self.delay
     }
 
     /// For a request that touches a dozen hosts, with its roll call.
@@ -98,6 +105,7 @@ impl Pulls {
     ) {
         self.pulled.note(begun.saturating_sub(walking), elapsed);
         let queueing = round_trip.map_or(Micros::ZERO, |sample| self.note_round_trip(sample, walking as f64));
+        self.delay = queueing.max(elapsed - super::PERIOD);
         let is_late = queueing > LATE_BY || elapsed > super::PERIOD + LATE_REVIEW;
         self.late_periods = if is_late { self.late_periods.saturating_add(1) } else { 0 };
         let usual = self.usual_round_trip.unwrap_or_default();

@@ -32,6 +32,7 @@ struct Rig {
     /// The share of the link that is missing.
     lost: f64,
     is_store_out: bool,
+    crowded_share: f64,
     /// The shard of every second ticket has no leader.
     is_half_out: bool,
     arrivals: Arrivals,
@@ -118,9 +119,11 @@ impl Rig {
         let round_trip = if is_full { 3 * ROUND_TRIP } else { ROUND_TRIP };
         self.pulls.end_period((Some(round_trip), round_trip), [self.begun, 0], PERIOD);
         self.commits.is_queue_here = self.pulls.is_queue_here();
+        self.commits.highest_shed = self.capacity.shares().highest_shed();
         self.commits.end_period(PERIOD, self.now);
         let (traces, queued) = (self.traces.len() as u64 - self.ended, self.queued.iter().flatten().count() as u64);
-        let load = Load { arrivals: self.arrivals, traces, queued, export_wait: WAIT, ..Load::default() };
+        let (arrivals, crowded_share) = (self.arrivals, self.crowded_share);
+        let load = Load { arrivals, traces, queued, export_wait: WAIT, crowded_share, ..Load::default() };
         self.capacity.end_period(load, (&self.pulls, &self.commits), PERIOD, self.now);
         self.told.push_front(self.capacity.shares());
         let Some(highest) = self.capacity.flooded_rank() else { return };
@@ -247,4 +250,29 @@ fn errors_are_taken_again_soon_after_the_capacity_is_back() {
     rig.lost = 0.0;
     rig.run(4, [0.25, 0.25]);
     assert_eq!(rig.run(30, [0.25, 0.25]).refused[1], 0);
+}
+
+#[test]
+fn a_few_crowded_hosts_shed_nothing_and_many_only_a_little_more_than_commits_make_room_for() {
+    let refused = |crowded_share| {
+        let mut rig = Rig { crowded_share, ..in_a_storm() };
+        rig.run(5, [0.35, 0.35]).refused
+    };
+    assert_eq!(refused(0.03), [0; 2]);
+    let [slow, errors] = refused(0.5);
+    assert!((300..1_000).contains(&slow) && errors == 0, "{slow} of 3,500");
+}
+
+#[test]
+fn the_window_on_commits_never_lets_seconds_of_seals_go_while_others_wait() {
+    let mut rig = in_a_storm();
+    rig.run(10, [0.0, 2.0]);
+    assert!(rig.commits.waiting() > 0);
+    // Only a small pack arrives in this period, and quickly.
+    let sent = rig.sent.len();
+    let ticket = rig.sent.pop_back().unwrap();
+    rig.commits.note_answer(ticket, rig.now + PERIOD);
+    rig.commits.end_period(PERIOD, rig.now + PERIOD);
+    let released = std::iter::from_fn(|| rig.commits.pop(rig.now + PERIOD)).count();
+    assert!(released < sent / 5, "{released} beside {sent}");
 }

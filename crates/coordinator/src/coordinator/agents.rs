@@ -147,7 +147,8 @@ impl Coordinator {
             ToCoordinator::Ancestry(message) => self.ancestry.take(host, message, &mut self.common),
             ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
             ToCoordinator::Pong { sent_at_ms, unix_us, stepped_ms } => {
-                fleet[host].take_pong(sent_at_ms, *now);
+                let woke_at = fleet.woke_at;
+                fleet[host].take_pong(sent_at_ms, woke_at, *now);
                 fleet[host].clock.note_wall(sent_at_ms, unix_us, stepped_ms, *now);
             }
             ToCoordinator::Progress { transaction } => {
@@ -167,7 +168,8 @@ impl Coordinator {
             | ToCoordinator::Piece(_)
             | ToCoordinator::Offer(_)
             | ToCoordinator::GaveUp { .. }
-            | ToCoordinator::Withdrawn { .. } => {}
+            | ToCoordinator::Withdrawn { .. }
+            | ToCoordinator::Spare(_) => {}
         }
     }
 }

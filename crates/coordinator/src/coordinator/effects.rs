@@ -1,7 +1,7 @@
 //! Applying what a part has decided. The fleet may have changed since the snapshot on which it decided.
 
 use backtrail_wire::link::ToAgent;
-use backtrail_wire::store::{RunningVisit, StoreRequest};
+use backtrail_wire::store::{RunningVisit, SealResult, StoreReply, StoreRequest};
 
 use super::Coordinator;
 use crate::fleet::{Fleet, Host, Revisit};
@@ -43,10 +43,10 @@ impl Coordinator {
                 continue;
             };
             self.parts[number].committing += 1;
-            self.to_store.extend(self.commits.push(seal, *now).map(StoreRequest::Seal));
+            self.to_store.extend(self.commits.push(seal, self.clock.running(*now)).map(StoreRequest::Seal));
         }
         self.stages.extend(output.stages.drain(..).take(MOST_STAGES - self.stages.len()));
-        let mut has_missed_a_loss = None;
+        let (mut has_missed_a_loss, mut unsent) = (None, Vec::new());
         for effect in output.effects.drain(..) {
             match effect {
                 Effect::Send(host, generation, message) => {
@@ -90,11 +90,15 @@ impl Coordinator {
                 Effect::AwaitExport(trace, until) => self.absences.await_export(trace, until),
                 Effect::Revisit(trace, revisit) => self.absences.put_off(trace, revisit, *now),
                 Effect::Unanswered(query, trace) => self.unanswered.push((query, trace)),
-                Effect::Withdrawn(trace) => self.commits.note_withdrawn(trace, *now),
+                Effect::Withdrawn(trace) => self.commits.note_withdrawn(trace, self.clock.running(*now)),
+                Effect::Spare(ticket) => unsent.extend(self.commits.take_back(ticket)),
                 Effect::Refusal(refusal) => self.report.add_refusal(refusal),
                 Effect::Manual(trigger, outcome) => self.report.manual_outcomes.push((trigger, outcome)),
                 Effect::PutBack(trigger) => self.report.put_back(trigger),
             }
+        }
+        for attempt in unsent {
+            self.take_reply(StoreReply::Seal { attempt, result: SealResult::Conflict });
         }
     }
 }

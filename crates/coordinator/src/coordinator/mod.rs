@@ -27,7 +27,7 @@ use self::names::Names;
 use self::report::Report;
 use self::turns::Berth;
 pub use self::turns::{Done, Job};
-use crate::admission::{Capacity, Commits, Pulls};
+use crate::admission::{Capacity, Commits, Pulls, RunningClock};
 use crate::fleet::{Absences, EntryTracker, Inherited, LinkAction, Links, Rounds};
 use crate::ids::{LinkId, MOST_PARTS, part_of_ticket, part_of_trace};
 use crate::part::{Errand, MAX_SLOTS};
@@ -52,6 +52,8 @@ pub struct Coordinator {
     was_blocked: bool,
     links: Links,
     last_reads: unheard::LastReads,
+    /// The next three keep their times by it.
+    clock: RunningClock,
     capacity: Capacity,
     pulls: Pulls,
     commits: Commits,
@@ -103,6 +105,7 @@ impl Coordinator {
             was_blocked: false,
             links: Links::default(),
             last_reads: Default::default(),
+            clock: RunningClock::default(),
             capacity: Capacity::default(),
             pulls: Pulls::default(),
             commits: Commits::default(),
@@ -213,7 +216,7 @@ impl Coordinator {
     pub fn handle_store(&mut self, now: Duration, reply: StoreReply) {
         self.set_time(now);
         if let StoreReply::Seal { attempt, .. } = reply {
-            self.commits.note_answer(attempt.ticket, self.common.now);
+            self.commits.note_answer(attempt.ticket, self.clock.running(self.common.now));
         }
         self.take_reply(reply);
     }
@@ -285,9 +288,9 @@ impl Coordinator {
         self.latecomers.note_late(synced.late_stays, (live, succession), fleet, (*store_clock, *store_step), *now);
         self.newcomers.relieve_keepers(fleet);
         if self.newcomers.has_stranger(fleet) {
-            fleet.stalled_at = fleet.stalled_at.max(Some(*now));
+            fleet.doubt_roster(*now);
         }
-        if fleet.stalled_at.take_if(|stalled_at| self.report.sent_at() >= *stalled_at).is_some() {
+        if fleet.note_synced(self.report.sent_at()) {
             rounds.catch_up_all(fleet, *now);
         }
         self.report.acknowledge(fleet, &synced.named);
@@ -310,12 +313,15 @@ impl Coordinator {
     fn set_time(&mut self, now: Duration) {
         let now = Instant::START + Micros::from(now);
         assert!(now >= self.common.now, "time does not go back");
+        if self.clock.note_gap(now - self.common.now) {
+            self.common.fleet.note_stall(now);
+        }
         if now - self.common.now > SILENCE / 2 {
             let fleet = &mut self.common.fleet;
             (fleet.stalled_at, fleet.resumed_at) = (fleet.stalled_at.max(Some(now)), now);
         }
         // No host is blamed for the time in which this process could not hear it.
-        if now - self.ticked_at > SILENCE / 2 {
+        if now - self.ticked_at.max(self.common.fleet.woke_at) > SILENCE / 2 {
             self.common.fleet.excuse_until(now);
         }
         self.common.now = now;

@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_model::RefusalReason;
-use backtrail_model::tier::FULL_WEIGHT;
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 
 use super::Coordinator;
-use crate::admission::{Bottleneck, Load, PERIOD};
+use crate::admission::{Load, PERIOD};
 use crate::fleet::Revisit;
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
@@ -33,10 +32,10 @@ impl Coordinator {
         self.ticked_at = now;
         self.common.fleet.refresh(self.common.settings.cluster_key);
         if now >= self.chores_at {
-            let elapsed = now + PERIOD - std::mem::replace(&mut self.chores_at, now + PERIOD);
+            self.chores_at = now + PERIOD;
             self.inherited.sort(&mut self.absences, &mut self.common);
             self.common.unheard = self.last_reads.unheard(&self.common).into();
-            self.review_admission(elapsed);
+            self.review_admission();
             self.do_chores();
         }
         for orphan in self.ancestry.tick(&mut self.common) {
@@ -51,7 +50,7 @@ impl Coordinator {
             self.parts[part_of_ticket(ticket)].input.errands.push(Errand::Wake(ticket));
         }
         self.take_turns_and_sweep();
-        self.to_store.extend(std::iter::from_fn(|| self.commits.pop(now)).map(StoreRequest::Seal));
+        self.to_store.extend(std::iter::from_fn(|| self.commits.pop(self.clock.running(now))).map(StoreRequest::Seal));
         let unix_ms = self.common.store_clock.remote_us(now, now) / 1000;
         let sync = self.report.tick(&self.common, &self.tier, || self.merger.to_save(unix_ms));
         if let Some(StoreRequest::Sync(mut sync)) = sync {
@@ -62,28 +61,31 @@ impl Coordinator {
         }
     }
 
-    fn review_admission(&mut self, elapsed: Micros) {
+    fn review_admission(&mut self) {
         let (Common { settings, fleet, now, .. }, Stats { arrivals, begun, walking, traces, backlog, .. }) =
             (&mut self.common, self.stats);
+        let (elapsed, running) = (self.clock.begin_review(*now), self.clock.running(*now));
         fleet.note_reset(*now);
         let round_trip = fleet.measure(*now);
         self.pulls.end_period((round_trip, fleet.heard_round_trip), [begun, walking], elapsed);
         self.commits.is_queue_here = self.pulls.is_queue_here();
-        self.commits.end_period(elapsed, *now);
+        self.commits.highest_shed = self.capacity.shares().highest_shed();
+        self.clock.end_review(self.pulls.are_hosts_late());
+        self.commits.end_period(elapsed, running);
         let load = Load {
             arrivals,
             traces,
             queued: backlog,
             inherited: self.stats.inherited,
             export_wait: Micros::from(settings.export_delay).min(DEADLINE) * 9 / 10,
+            awaits_roster: !fleet.has_roster() && fleet.resumed_at <= fleet.woke_at,
             are_many_heard_slowly: fleet.are_many_heard_slowly(*now),
-            are_hosts_crowded: fleet.are_busy_hosts_crowded(*now),
+            crowded_share: fleet.crowded_share(*now),
         };
-        if self.capacity.end_period(load, (&self.pulls, &self.commits), elapsed, *now) {
+        if self.capacity.end_period(load, (&self.pulls, &self.commits), elapsed, running) {
             fleet.broadcast(&ToAgent::Shares(self.capacity.shares()));
         }
-        let (shares, bottleneck, are_hosts_late) =
-            (self.capacity.shares(), self.capacity.bottleneck(), self.pulls.are_hosts_late());
+        let (shares, bottleneck) = (self.capacity.shares(), self.capacity.bottleneck());
         let (capacity, pulled, committed) = (self.capacity.per_s(), self.pulls.per_s(), self.commits.per_s());
         tracing::debug!(
             ?round_trip,
@@ -97,14 +99,10 @@ impl Coordinator {
             "reviewed admission"
         );
 
-        let weight = if self.tier.version > 0 { self.weight } else { FULL_WEIGHT };
-        fleet.note_load(traces, are_hosts_late || self.capacity.has_standing_queue(*now), round_trip, *now);
-        fleet.set_congestion(are_hosts_late, (f64::from(weight) * shares.wanted.fraction()) as u8, *now);
-        fleet
-            .note_full(self.pulls.are_hosts_very_late() || bottleneck == Bottleneck::Pulls || !shares.has_room(), *now);
-        fleet.keeps_waits = !self.capacity.can_skip_waits(traces, *now);
+        fleet.note_delay(traces, self.pulls.delay(), self.capacity.crawls(running), *now);
+        fleet.keeps_waits = !self.capacity.can_skip_waits(traces, running);
         let overdue =
-            self.capacity.flooded_rank().map(|rank| self.commits.take_overdue(rank, self.capacity.overdue(*now)));
+            self.capacity.flooded_rank().map(|rank| self.commits.take_overdue(rank, self.capacity.overdue(running)));
         for attempt in overdue.into_iter().flatten() {
             self.take_reply(StoreReply::Seal { attempt, result: SealResult::Refused(RefusalReason::Overload) });
         }
@@ -146,7 +144,7 @@ impl Coordinator {
 
     fn make_revisits(&mut self, is_blocked: bool) {
         let Common { settings, fleet, rounds, now, .. } = &mut self.common;
-        let is_overloaded = self.capacity.has_standing_queue(*now)
+        let is_overloaded = self.capacity.has_standing_queue(self.clock.running(*now))
             || self.commits.waiting() > 0
             || self.capacity.flooded_rank().is_some();
         let has_room = !is_blocked && !is_overloaded && !self.pulls.are_hosts_late() && !self.is_draining;

@@ -184,7 +184,7 @@ impl Coordinator {
 
     fn quota(&self, number: usize) -> Quota {
         let (parts, settings) = (self.parts.len(), &self.common.settings);
-        let overdue = self.capacity.overdue(self.common.now);
+        let overdue = self.capacity.overdue(self.clock.running(self.common.now));
         let limit_bytes = (settings.memory / 2).min(self.pulls.window() * USUAL_BYTES);
         Quota {
             bulk_bytes: (limit_bytes / 2 / parts.min(GIANTS_AT_ONCE) as u64).clamp(1, settings.memory / 8),
@@ -193,7 +193,7 @@ impl Coordinator {
             yields_to_seals: self.commits.waiting() > 0 && self.capacity.may_be_flooded(),
             shares: self.capacity.sure_shares(),
             flooded_rank: self.capacity.flooded_rank(),
-            overdue: (overdue.start, overdue.end),
+            overdue: (self.clock.real(overdue.start), self.clock.real(overdue.end)),
             longest_in_time: DELIVERY - self.pulls.walk_time() - self.commits.median() - SILENCE,
             spare_interval: (!self.pulls.is_queue_here() && self.commits.waiting() == 0)
                 .then(|| Micros((1e6 * parts as f64 / self.pulls.per_s().max(LEAST_SPARE_PER_S)) as i64)),

@@ -304,11 +304,11 @@ impl Host {
         Some(ToAgent::HeardOf { transaction })
     }
 
-    pub(crate) fn take_pong(&mut self, sent_at_ms: u64, now: Instant) {
+    pub(crate) fn take_pong(&mut self, sent_at_ms: u64, woke_at: Instant, now: Instant) {
         let Some(link) = &mut self.link else { return };
         let Some(pinged_at) = link.pings.pop_front() else { return };
         link.ponged_at = now;
-        link.round_trip = now - pinged_at;
+        link.round_trip = now - pinged_at.max(woke_at);
         if link.round_trip >= PROMPT {
             link.slow_at = now;
         }

@@ -14,6 +14,7 @@ mod lost_entries;
 mod narrowing;
 mod newcomers;
 mod outboxes;
+mod patience;
 mod repeats;
 mod roster;
 mod rounds;
@@ -24,7 +25,6 @@ mod uncounted;
 mod unkept;
 
 use backtrail_model::conceal::without_port;
-use backtrail_model::tier::FULL_WEIGHT;
 use backtrail_model::{HostId, Site, Text};
 use backtrail_proof::Sent;
 use backtrail_wire::link::ToAgent;
@@ -59,21 +59,14 @@ const MOST_FOR_MUTE_HOSTS: Micros = SILENCE.times(2).over(OUTLIER);
 const MOST_IF_ALL_ARE_MUTE: Micros = DEADLINE.over(OUTLIER);
 /// An idle host whose clock was measured only by slow answers is pinged again after this long.
 const REMEASURE_AFTER: Micros = SILENCE.times(5);
-/// A congested coordinator waits between so many times as long. The first keeps one wait for a dead host within the 2.5 s
-/// in which other hosts' traces should be stored. The second outlasts four losses of one TCP segment, and ends before the
-/// last call.
-const CONGESTED_PATIENCE: (i64, i64) = (2, 5);
-/// What those 2.5 s leave for an answer that queues, after two waits and a round's way to the hosts.
+/// Other hosts' traces should be stored within 2.5 s of a death. That leaves this for an answer that queues, after two waits and
+/// a round's way to the hosts.
 const QUEUED_ANSWER: Micros = millis(400);
 /// A host counts against this coordinator's weight only after so many waits, by when a stall has passed or a relay has
 /// taken over. In a small fleet one late host would otherwise move every trace to another coordinator.
 const WAITS_OUT_OF_REACH: i64 = 3;
 /// So many traces in hand are about 200 a second, which is a tenth of what a coordinator may always judge again.
 const TRACES_IN_A_STORM: u64 = 1000;
-/// A trace crosses a dozen hosts, so hosts with one in this many of the messages have a part in about an eighth of the traces.
-const NOTICEABLE_PART: usize = 100;
-/// The busiest links stay behind for a while after the round trips of the rest have recovered.
-const STAYS_NEAR_LIMIT: Micros = SILENCE.times(3);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Fleet {
@@ -95,6 +88,8 @@ pub(crate) struct Fleet {
     /// The end of this process's last stall or of its hosts' first time to dial, or when it read an old goodbye, until the
     /// roster has been read again. Hosts may have joined meanwhile.
     pub stalled_at: Option<Instant>,
+    /// The same without this process's stalls. A round that was called before one is of the whole fleet all the same.
+    doubted_at: Option<Instant>,
     /// Silence counts only from then, since before that this coordinator was stalled, cut off or just started.
     listening_since: Instant,
     /// The same for trouble that is known to be this coordinator's own. Only that moves a first revision's deadline.
@@ -107,27 +102,20 @@ pub(crate) struct Fleet {
     is_isolated: bool,
     /// When this process last went on after a pause. An answer that was sent before then may have been lost with its link.
     pub resumed_at: Instant,
+    /// When its last [stall](crate::admission::RunningClock) ended. No round trip counts the time before.
+    pub woke_at: Instant,
     /// The hosts that began the fleet, each soon after the one before, were all known before then.
     pub founded_by: Instant,
     /// How long the quickest quarter of the hosts take to answer.
     quick_round_trip: Micros,
     /// The same without the silence of hosts that send nothing, unless the trouble may be here.
     pub heard_round_trip: Micros,
-    /// The waits that a host gets beyond the usual one.
-    further_waits: i64,
-    is_outpaced: bool,
-    /// It has been near its limit since it last had its whole weight. One that has only just started has not.
-    has_been_slow: bool,
+    patience: Cow<patience::Patience>,
     /// See [`Self::is_storm`].
     is_storm: bool,
     storm_until: Instant,
-    /// See [`Self::is_overloaded`].
-    is_overloaded: bool,
-    overloaded_until: Instant,
     /// The coordinator may have no time to collect traces twice.
     pub keeps_waits: bool,
-    /// The coordinator counts as near its limit until then.
-    near_limit_until: Instant,
     /// A link gets at most one frame in this time.
     flush_interval: Micros,
     pub outboxes: Private<outboxes::Outboxes>,
@@ -159,6 +147,23 @@ impl Fleet {
     /// Whether a roll call of these hosts is one of the whole fleet.
     pub(crate) fn has_roster(&self) -> bool {
         self.roster_version != 0 && self.stalled_at.is_none()
+    }
+
+    /// Whether a tally that has been begun is still one of the whole fleet.
+    pub(crate) fn trusts_tallies(&self) -> bool {
+        self.roster_version != 0 && self.doubted_at.is_none()
+    }
+
+    /// The roster may have lacked a host for some time. No roll call proves anything until a sync from after `until` is answered.
+    pub(crate) fn doubt_roster(&mut self, until: Instant) {
+        self.stalled_at = self.stalled_at.max(Some(until));
+        self.doubted_at = self.stalled_at;
+    }
+
+    /// Returns whether the sync, which was sent then, has ended a wait for the roster.
+    pub(crate) fn note_synced(&mut self, sent_at: Instant) -> bool {
+        self.doubted_at.take_if(|at| sent_at >= *at);
+        self.stalled_at.take_if(|at| sent_at >= *at).is_some()
     }
 
     /// Whether the hosts have had their time to dial this coordinator, and so to offer what they have.
@@ -229,13 +234,13 @@ impl Fleet {
     }
 
     pub(crate) fn overdue_at(&self, owed_since: Instant) -> Instant {
-        self.after_waits(owed_since, 1 + self.further_waits)
+        self.after_waits(owed_since, self.patience.waits(self.usual_wait()))
     }
 
     /// When a sound host will have answered what was asked then, if none of its packets was lost. It leaves out the
-    /// patience that a low weight brings, which would take seals past their deadline.
+    /// patience that congestion brings, which would take seals past their deadline.
     pub(crate) fn prompt_by(&self, asked_at: Instant) -> Instant {
-        asked_at.max(self.troubled_until) + self.last_wait() / OUTLIER
+        asked_at.max(self.troubled_until).max(self.woke_at) + self.last_wait() / OUTLIER
     }
 
     /// When a first revision stops waiting for the answers to its last call. The silence of hosts does not put that off,
@@ -254,6 +259,12 @@ impl Fleet {
         (self.listening_since, self.troubled_until) = (self.listening_since.max(time), self.troubled_until.max(time));
     }
 
+    /// Most answers have come during a stall, so a wait that it has cut short gets only half its time again.
+    pub(crate) fn note_stall(&mut self, now: Instant) {
+        self.woke_at = now;
+        self.excuse_until(now - SILENCE / 2);
+    }
+
     /// Every host has dialled, so no more time is allowed for that.
     fn end_excuse(&mut self, now: Instant) {
         (self.listening_since, self.troubled_until) = (self.listening_since.min(now), self.troubled_until.min(now));
@@ -263,38 +274,27 @@ impl Fleet {
         SILENCE.max(OUTLIER * self.heard_round_trip)
     }
 
-    /// Being late counts as congestion. So do a storm's slow round trips by themselves, since a limit that has reached its
-    /// floor takes them for the network's own.
-    pub(crate) fn note_load(&mut self, traces: u64, is_late: bool, round_trip: Option<Micros>, now: Instant) {
+    /// Takes the traces in hand, and how much later than usual the busy hosts answer. A coordinator that `crawls` has too few
+    /// answers to show more than that they queue, and so few traces that it can afford the longest wait.
+    pub(crate) fn note_delay(&mut self, traces: u64, delay: Micros, crawls: bool, now: Instant) {
         // A storm's last traces are as late as the rest.
         if traces >= TRACES_IN_A_STORM {
             self.storm_until = now + DEADLINE;
         }
         self.is_storm = now < self.storm_until;
-        if is_late || (self.is_storm && round_trip >= Some(PROMPT)) {
-            self.near_limit_until = now + STAYS_NEAR_LIMIT;
-        }
+        let delay = if crawls && !self.is_storm { SILENCE } else { delay };
+        self.patience.note_delay(delay, self.is_storm, now);
     }
 
     /// On a narrow link the busiest hosts queue behind their own bytes, and lose packets, while the others are still
-    /// quick. So a coordinator that is near its limit or slower than its peers suspects itself first. The fewer traces
-    /// it owns, the longer it can afford to wait.
-    pub(crate) fn set_congestion(&mut self, is_near_limit: bool, weight: u8, now: Instant) {
-        let is_near_limit = is_near_limit || now < self.near_limit_until;
-        let (least, most) = CONGESTED_PATIENCE;
-        let waits = i64::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
-        self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
-        self.has_been_slow = is_near_limit || (self.has_been_slow && weight < FULL_WEIGHT);
-        self.is_outpaced = self.has_been_slow && weight < FULL_WEIGHT / 4;
-    }
-
-    /// Whether it is so much slower than its peers that it has under a quarter of its weight. Hosts that stall can cost it half.
-    pub(crate) fn is_outpaced(&self) -> bool {
-        self.is_outpaced
-    }
-
+    /// quick. So a coordinator whose busy hosts stay late suspects itself first.
     pub(crate) fn is_congested(&self) -> bool {
-        self.further_waits > 0
+        self.patience.is_congested()
+    }
+
+    /// Whether answers queue for over half of the usual wait.
+    pub(crate) fn is_very_congested(&self) -> bool {
+        self.patience.waits(self.usual_wait()) > patience::CONGESTED_WAITS.0
     }
 
     /// Whether it has too many traces to judge them all again.
@@ -307,24 +307,16 @@ impl Fleet {
         self.is_storm && self.is_congested()
     }
 
-    /// An overload lasts until the traces that began in it have had their time.
-    pub(crate) fn note_full(&mut self, is_full: bool, now: Instant) {
-        if is_full && self.is_storm {
-            self.overloaded_until = now + DEADLINE;
-        }
-        self.is_overloaded = now < self.overloaded_until;
-    }
-
-    /// Whether it has lately told agents that it is [full](ToAgent::Full), in a storm.
+    /// Whether its busy hosts have lately stayed very late, in a storm.
     /// A seal that gave up on answers then would be read back and made again, which would make the next ones later still.
     /// See journal/late-coordinators.md.
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.is_overloaded
+        self.is_storm && self.patience.is_far_behind()
     }
 
     /// When a round stops waiting for a host that has sent nothing since then, however congested this coordinator is.
     pub(crate) fn given_up_at(&self, quiet_since: Instant) -> Instant {
-        self.after_waits(quiet_since, CONGESTED_PATIENCE.0) + QUEUED_ANSWER
+        self.after_waits(quiet_since, patience::CONGESTED_WAITS.0) + QUEUED_ANSWER
     }
 
     /// Whether the host's answer may only be queued: it is being heard, or this coordinator is congested and has heard it
@@ -357,8 +349,8 @@ impl Fleet {
         self.is_silent(host, now) || host.quiet_since().is_some_and(|since| now >= self.given_up_at(since))
     }
 
-    /// The hosts that have a link and are within reach. Coordinators are weighed by it, so it leaves out the patience that a low
-    /// weight brings: that would keep dead hosts in one's count, and take the weight from the others.
+    /// The hosts that have a link and are within reach. Coordinators are weighed by it, so it leaves out the patience that
+    /// congestion brings: that would keep dead hosts in one's count, and take the weight from the others.
     pub(crate) fn answering(&self, now: Instant) -> usize {
         let is_late =
             |host: &Host| host.quiet_since().is_some_and(|since| now >= self.after_waits(since, WAITS_OUT_OF_REACH));
@@ -371,14 +363,14 @@ impl Fleet {
         4 * slow.count() >= self.len()
     }
 
-    /// Whether the hosts that will soon be short of pins have a noticeable part of this coordinator's work.
-    pub(crate) fn are_busy_hosts_crowded(&self, now: Instant) -> bool {
+    /// The share of this coordinator's messages that go to hosts which will soon be short of pins.
+    pub(crate) fn crowded_share(&self, now: Instant) -> f64 {
         let (mut crowded, mut all) = (0, 0);
         for (host, outbox) in self.hosts.iter().zip(&self.outboxes.by_host) {
             all += outbox.traffic;
             crowded += if host.is_crowded && !self.is_silent(host, now) { outbox.traffic } else { 0 };
         }
-        crowded > all / NOTICEABLE_PART
+        crowded as f64 / all.max(1) as f64
     }
 
     /// Queues a message, unless the host has no link.
@@ -416,7 +408,7 @@ impl Fleet {
         let is_troubled = self.is_isolated || (is_cut_off && self.are_many_heard_slowly(now));
         for (host, outbox) in self.hosts.iter().zip(&self.outboxes.by_host) {
             let Some(link) = host.link.as_deref() else { continue };
-            let owed = link.pings.front().map(|&sent| now - sent.max(self.listening_since));
+            let owed = link.pings.front().map(|&sent| now - sent.max(self.listening_since).max(self.woke_at));
             let round_trip = link.round_trip.max(owed.unwrap_or_default());
             let is_idle = owed.is_none() && now - link.heard_at > SILENCE;
             // A link that has not been pinged lately has only an old round trip to show.
@@ -468,7 +460,7 @@ fn upper_quartile(samples: &mut [(Micros, usize)]) -> Option<Micros> {
 }
 
 /// The value that one in `parts` of the samples are below.
-pub(crate) fn quantile(samples: &mut [Micros], parts: usize) -> Option<Micros> {
+fn quantile(samples: &mut [Micros], parts: usize) -> Option<Micros> {
     let place = samples.len().checked_sub(1)? / parts;
     Some(*samples.select_nth_unstable(place).1)
 }

@@ -72,7 +72,7 @@ impl Newcomers {
         let keeper = (keeper, fleet[keeper].generation);
         let kept = Vec::from_iter(kept.into_iter().take(KeptStay::MOST));
         if kept.iter().any(|stay| fleet.lacks(HostId::of(&stay.info.name))) {
-            fleet.stalled_at = fleet.stalled_at.max(Some(now));
+            fleet.doubt_roster(now);
         }
         self.undated.extend(kept.into_iter().map(|stay| (keeper, stay)));
         self.date(fleet, now);

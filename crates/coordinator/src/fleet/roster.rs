@@ -122,7 +122,8 @@ impl Fleet {
         }
         // The store may have been restored, and then lacks the hosts that joined after its backup until they dial.
         if is_first && roster.iter().any(|entry| entry.status_sequence > 0) {
-            (self.stalled_at, self.denies_from) = (Some(now + FIRST_DIAL), now + FIRST_OFFER);
+            self.denies_from = now + FIRST_OFFER;
+            self.doubt_roster(now + FIRST_DIAL);
         }
         roster.into_iter().for_each(|entry| self.take_entry(entry, now));
         self.has_changed = true;
@@ -249,7 +250,7 @@ impl Fleet {
     /// Only the store can say whether the host of a goodbye that was read late has joined again.
     pub(crate) fn depart(&mut self, index: HostIndex, goodbye: Box<Goodbye>, now: Instant) {
         if now - self[index].clock.earliest(goodbye.sent_at_ms, now).instant() > SILENCE {
-            self.stalled_at = self.stalled_at.max(Some(now));
+            self.doubt_roster(now);
         }
         // A host can leave before its first pong. Its pool and its losses would then all seem to be from this moment.
         if !self[index].clock.is_measured() {

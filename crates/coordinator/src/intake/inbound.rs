@@ -100,6 +100,7 @@ pub(crate) enum Item {
     Offer(Box<Offer>),
     GaveUp(TraceId, Rank),
     Withdrawn(TraceId),
+    Spare(TraceId),
 }
 
 /// What the pieces of one [`Share`] held, end to end.

@@ -127,6 +127,7 @@ impl LinkIntake {
             Received::Message(ToCoordinator::Withdrawn { trace }) => {
                 (part_of_trace(trace, parts), Item::Withdrawn(trace))
             }
+            Received::Message(ToCoordinator::Spare(trace)) => (part_of_trace(trace, parts), Item::Spare(trace)),
             Received::Message(ToCoordinator::Source { number, source, .. }) => {
                 self.origins.insert(number, Arc::new(LinkOrigin::new(source.into(), Arc::clone(&self.templates))));
                 return (self.origins.len() <= MAX_SOURCES).then_some(()).ok_or(IntakeError::TooManySources);

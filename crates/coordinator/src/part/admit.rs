@@ -56,7 +56,8 @@ impl Turn<'_> {
                 if !matches!(claim, Claim::Restart { .. }) {
                     self.make_room(trace, place, trigger.is_some() && !is_stored)?;
                 }
-                if self.shared.now - fired_at < millis(MOVABLE_FOR_MS) {
+                let is_flood = self.quota.shares.highest_shed().is_some();
+                if is_flood || self.shared.now - fired_at < millis(MOVABLE_FOR_MS) {
                     let rank = trigger.filter(|_| !is_stored).map(|trigger| trigger.rank());
                     self.shared.stats.arrivals.count(trace, rank, self.quota.shares);
                 }

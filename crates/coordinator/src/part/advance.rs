@@ -77,6 +77,7 @@ impl Turn<'_> {
         self.recently.stored.age(HORIZON / 2, self.shared.now);
         self.recently.refused.age(HORIZON / 4, self.shared.now);
         self.budget.ramp.end_period(self.shared.stats.in_hand_bytes - self.budget.bulk_bytes);
+        self.recently.spares.retain(|&ticket, _| self.table.has(ticket));
         self.refuse_overdue();
         if has_new_links {
             let fleet = &self.shared.fleet;

@@ -82,6 +82,7 @@ impl Turn<'_> {
                 _ if sender.is_replaced(&turn.shared.fleet) => {}
                 Item::GaveUp(trace, rank) => turn.handle_gave_up(host, trace, rank),
                 Item::Withdrawn(trace) => turn.handle_withdrawn(trace),
+                Item::Spare(trace) => turn.handle_spare(host, trace),
             }
         });
     }

@@ -51,7 +51,7 @@ impl Away {
             let is_own = |(_, item): &mut (u32, Item)| match item {
                 Item::Piece(piece) => piece.label.ticket == own_ticket,
                 Item::Offer(offer) => offer.trace == own_trace,
-                Item::GaveUp(trace, _) | Item::Withdrawn(trace) => *trace == own_trace,
+                Item::GaveUp(trace, _) | Item::Withdrawn(trace) | Item::Spare(trace) => *trace == own_trace,
             };
             let items = Vec::from_iter(share.items.extract_if(.., is_own));
             if !items.is_empty() {

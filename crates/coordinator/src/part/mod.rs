@@ -11,6 +11,7 @@ mod news;
 mod outcomes;
 mod recent;
 mod settling;
+mod spares;
 mod table;
 
 use std::collections::VecDeque;
@@ -118,6 +119,7 @@ struct Memory {
     stored: Recent,
     /// By [`refusal_key`]. Whole traces are refused, so another trigger or a repeated offer must not store it.
     refused: Recent,
+    spares: spares::Spares,
 }
 
 /// The reasons for a refusal that hold for a whole trace, and not only for the moment.

@@ -77,6 +77,9 @@ impl Turn<'_> {
             let bytes = finished.release(ticket, &mut self.shared);
             return self.note_size(bytes);
         }
+        if result == SealResult::Conflict && self.is_spare(ticket) {
+            return self.drop_spare(ticket);
+        }
         let Some(collection) = self.table.get(ticket) else { return };
         let Phase::Committing(sealed) = &collection.phase else { return };
         let sealed = sealed.clone();

@@ -35,11 +35,13 @@ impl Settling {
 impl Turn<'_> {
     /// The turn's hits and pieces must have been taken, since a host's answer to a round vouches only for the rest.
     pub(super) fn advance_settling(&mut self) {
-        // No round proves anything until the roster has been read again, so a reopened trace would only wait too.
+        if self.shared.fleet.trusts_tallies() {
+            self.release_batches();
+        }
+        // No new round proves anything until the roster has been read again.
         if !self.shared.fleet.has_roster() {
             return;
         }
-        self.release_batches();
         let (waiting, now) = (&mut self.table.settling.waiting, self.shared.now);
         let due = waiting.extract_if(..=(now, Ticket(u64::MAX)), |_| true);
         let mut due: Vec<Ticket> = due.map(|(_, ticket)| ticket).collect();
@@ -70,7 +72,11 @@ impl Turn<'_> {
         let (common, mut room) = (self.shared.common(), LEAVING_PER_TURN);
         let mut batches = std::mem::take(&mut self.table.settling.batches);
         batches.retain(|&id, batch| {
-            let Some(fate) = (room > 0).then(|| batch.fate(id, common)).flatten() else { return true };
+            // Without the roster, a reopened trace would only wait too.
+            let may_leave = |fate: &Fate<'_>| common.fleet.has_roster() || !matches!(fate, Fate::Reopened);
+            let Some(fate) = (room > 0).then(|| batch.fate(id, common)).flatten().filter(may_leave) else {
+                return true;
+            };
             let count = room.min(batch.tickets.len());
             room -= count;
             let release = |turn: &mut Self, ticket| turn.release(ticket, id, fate);

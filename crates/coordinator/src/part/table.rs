@@ -117,6 +117,10 @@ impl Table {
         self.slots.get(place(ticket)).filter(|(latest, _)| *latest == ticket).map(|(_, slot)| slot)
     }
 
+    pub(super) fn has(&self, ticket: Ticket) -> bool {
+        self.slot(ticket).is_some_and(|slot| !matches!(slot, Slot::Free))
+    }
+
     pub(crate) fn open(&mut self, trace: TraceId, rank: Rank, new: impl FnOnce(Ticket) -> Collection) -> Ticket {
         let place = self.free.pop().map_or(self.slots.len(), |place| place as usize);
         if place == self.slots.len() {

@@ -15,7 +15,7 @@ use crate::trace::Stages;
 
 type Reading = fn(&Stats) -> u64;
 
-const COUNTERS: [(&str, &str, Reading); 17] = [
+const COUNTERS: [(&str, &str, Reading); 18] = [
     ("offers_total", "Offers from agents, repeats included.", |stats| stats.offers),
     ("pieces_total", "Pieces received.", |stats| stats.pieces),
     ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
@@ -34,6 +34,7 @@ const COUNTERS: [(&str, &str, Reading); 17] = [
     ("prior_reads_total", "Times that the store was asked for a trace's last revision.", |stats| stats.prior_reads),
     ("rulings_total", "Rulings sent to the store, each on the doubts of many traces.", |stats| stats.rulings),
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
+    ("spares_total", "Traces dropped because another coordinator had them too.", |stats| stats.spares),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];
 const GAUGES: [(&str, &str, Reading); 20] = [

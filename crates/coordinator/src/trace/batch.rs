@@ -63,7 +63,7 @@ impl Batch {
     /// Only answers that this coordinator's own overload holds up are waited for past the deadline.
     pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Option<Fate<'a>> {
         let Common { fleet, rounds, now, .. } = common;
-        assert!(fleet.has_roster(), "a tally is of the whole fleet only while the roster is fresh");
+        assert!(fleet.trusts_tallies(), "a tally is of the whole fleet only while the roster is fresh");
         if id.closing == rounds.next_number() || rounds.get(id.closing).is_some_and(|round| !round.is_settled) {
             let closing = rounds.get(id.closing);
             if *now < LastCall::since(self.last_call).deadline(true, fleet)

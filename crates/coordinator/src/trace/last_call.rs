@@ -196,10 +196,10 @@ impl Collection {
         (until > common.now).then_some(Timer::Stall.at(until))
     }
 
-    /// On an outpaced coordinator's narrow link, a question to a busy host can queue for over a second. Until when the seal
+    /// On a very narrow link, a question to a busy host can queue for over a second. Until when the seal
     /// waits for a host that has only just gone quiet. A storm's seals have [their own rule](Round::is_held_up_here).
     fn queued_answers_due(&self, roll: Roll<'_>, findings: &[Finding], common: &Common) -> Option<Instant> {
-        let fleet = Some(&common.fleet).filter(|fleet| fleet.is_outpaced() && !fleet.is_storm())?;
+        let fleet = Some(&common.fleet).filter(|fleet| fleet.is_very_congested() && !fleet.is_storm())?;
         let unreachable = findings.iter().filter(|found| found.gap.broad_reason() == GapReason::Unreachable);
         let late = unreachable.filter_map(|found| found.host).chain(roll.tally.into_iter().flat_map(RollCall::awaited));
         let stalled_until = late.filter_map(|id| fleet.get(id)?.stalled_until()).max()?;

@@ -61,6 +61,8 @@ pub(crate) enum Effect {
     Unanswered(u64, TraceId),
     /// The trace has been offered to a peer too.
     Withdrawn(TraceId),
+    /// Its seal need not leave, if it still waits.
+    Spare(backtrail_model::Ticket),
     Refusal(Refusal),
     Manual(TriggerId, ManualOutcome),
     PutBack(TriggerId),

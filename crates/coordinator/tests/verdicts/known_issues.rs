@@ -82,21 +82,31 @@ fn known_issue_a_roll_call_that_the_deadline_cuts_short_doubts_no_live_host() {
     assert!(!rig.verdicts()[0].contains("host-5"), "KNOWN ISSUE: the deadline leaves a host under a second to answer");
 }
 
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: each pause")]
-fn known_issue_late_work_keeps_its_ten_seconds_though_its_coordinator_pauses_again_and_again() {
+/// The coordinator pauses so many times in the second half of late work's ten seconds, and runs for so long after each.
+fn is_late_work_in_time_beside(pauses: u64, running_ms: u64) -> bool {
     let mut rig = Rig::on_defaults(8);
     rig.kill(5);
     let (entry, trail) = rig.pair(Via::Queue);
     rig.collect(0, 7500);
     rig.visit(2, entry, &trail);
     rig.revise(2, 5000);
-    for _ in 0..3 {
-        rig.now_ms += 700;
-        rig.run(950);
+    for _ in 0..pauses {
+        rig.now_ms += 4950 / pauses - running_ms;
+        rig.run(running_ms);
     }
     let on_time = rig.verdicts().pop().unwrap();
     rig.run(2000);
     assert_eq!(rig.verdicts().last().unwrap(), "3 spans, host-5 unverified");
-    assert!(on_time.starts_with("3 spans"), "KNOWN ISSUE: each pause gives a dead host another second to answer");
+    on_time.starts_with("3 spans")
+}
+
+#[test]
+fn late_work_keeps_its_ten_seconds_though_its_coordinator_pauses_after_each_second() {
+    assert!(is_late_work_in_time_beside(3, 950));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: each pause")]
+fn known_issue_late_work_keeps_its_ten_seconds_though_its_coordinator_pauses_again_and_again() {
+    assert!(is_late_work_in_time_beside(4, 400), "KNOWN ISSUE: each pause gives a dead host more time to answer");
 }

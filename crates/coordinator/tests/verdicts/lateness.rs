@@ -185,8 +185,7 @@ fn the_low_weight_of_a_coordinator_that_has_just_started_moves_no_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: it waits")]
-fn known_issue_a_coordinator_with_under_a_quarter_of_its_weight_seals_within_seven_seconds() {
+fn a_coordinator_with_under_a_quarter_of_its_weight_seals_within_seven_seconds() {
     let mut rig = Rig::on_defaults(8);
     rig.replace_coordinator_with(Settings { memory: 1 << 20, ..Settings::default() });
     rig.tier = Tier { version: 1, members: vec![(Identity::default(), 20)] }.into();
@@ -201,6 +200,26 @@ fn known_issue_a_coordinator_with_under_a_quarter_of_its_weight_seals_within_sev
     let sealed = [1750, 1250].map(|ms| {
         rig.run(ms);
         rig.revisions.len()
+    });
+    assert_eq!(sealed, [1, 1]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: it waits")]
+fn known_issue_a_coordinator_whose_hosts_have_answered_late_seals_within_seven_seconds() {
+    let mut rig = Rig::on_defaults(8);
+    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 400);
+    flood(&mut rig, Class::Slow, 1);
+    rig.run(1500);
+    withdraw_crowd(&mut rig);
+    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 0);
+    rig.run(1000);
+    rig.pair(Via::Direct);
+    rig.collect(0, 5300);
+    rig.hosts[3].is_paused = true;
+    let sealed = [1750, 1250].map(|ms| {
+        rig.run(ms);
+        rig.revisions.iter().filter(|(_, seal)| seal.trace == crate::rig::TRACE).count()
     });
     assert_eq!(sealed[1], 1);
     assert_eq!(sealed[0], 1, "KNOWN ISSUE: it waits for an answer that may be queued on its own link");

@@ -1,6 +1,5 @@
 //! Hosts that stay silent: what they cost other traces, and what is said of them.
 
-use backtrail_model::tier::{Identity, Tier};
 use backtrail_model::{Class, HostInfo, RosterEntry};
 use backtrail_wire::store::StoreReply;
 
@@ -96,7 +95,7 @@ fn a_congested_coordinator_waits_for_a_queued_answer_before_a_later_revision() {
     let mut rig = Rig::without_wait(8);
     let (entry, trail) = rig.pair(Via::Queue);
     rig.collect(0, 500);
-    rig.tier = Tier { version: 1, members: vec![(Identity::default(), 90)] }.into();
+    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 400);
     rig.run(500);
     rig.hosts[3].delay_ms = 3000;
     rig.visit(2, entry, &trail);

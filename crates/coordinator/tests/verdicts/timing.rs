@@ -1,7 +1,6 @@
 //! Work and answers that arrive around the seal.
 
 use backtrail_model::Class;
-use backtrail_model::tier::{Identity, Tier};
 use backtrail_wire::link::OfferReason;
 
 use crate::rig::{Rig, Via};
@@ -160,12 +159,19 @@ fn the_callees_of_a_request_that_outlives_its_seal_are_found_without_their_calle
     assert_eq!(rig.revise(2, 7100), "2 spans, host-0 crashed");
 }
 
+/// Half of the hosts have been answering so late, and the quickest are prompt.
+fn with_answers_that_queue(delay_ms: u64) -> Rig {
+    let mut rig = Rig::without_wait(8);
+    rig.hosts[4..].iter_mut().for_each(|host| host.delay_ms = delay_ms);
+    crate::flow::flood(&mut rig, Class::Slow, 1);
+    rig.run(1500);
+    rig
+}
+
 #[test]
-fn a_coordinator_that_has_lost_weight_does_not_blame_a_host_whose_answers_queue() {
-    for (weight, is_blamed) in [(100, true), (30, false)] {
-        let mut rig = Rig::without_wait(8);
-        rig.tier = Tier { version: 1, members: vec![(Identity::default(), weight)] }.into();
-        rig.run(500);
+fn a_congested_coordinator_does_not_blame_a_host_whose_answers_queue() {
+    for (delay_ms, is_blamed) in [(0, true), (600, false)] {
+        let mut rig = with_answers_that_queue(delay_ms);
         rig.hosts[3].delay_ms = 2300;
         rig.visit(0, 70, "");
         let verdicts = rig.collect(0, 2500);
@@ -184,10 +190,9 @@ fn records_that_a_roll_call_finds_need_no_second_one_if_they_are_older_than_it()
 }
 
 #[test]
-fn a_coordinator_that_has_lost_weight_waits_only_once_for_a_host_that_sends_nothing() {
-    let mut rig = Rig::without_wait(8);
-    rig.tier = Tier { version: 1, members: vec![(Identity::default(), 30)] }.into();
-    rig.run(500);
+fn a_congested_coordinator_waits_only_once_for_a_host_that_sends_nothing() {
+    let mut rig = with_answers_that_queue(600);
+    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 0);
     rig.pair(Via::Direct);
     rig.hosts[3].is_paused = true;
     assert_eq!(rig.collect(0, 2500), ["2 spans, host-3 unverified"]);

@@ -56,9 +56,11 @@ impl World<'_> {
                     history.links[coordinator].add(end, found + RECOVERY);
                 }
             }
-            KillCoordinator | PauseCoordinator | SlowCoordinatorLink { .. } | SlowCoordinatorCpu { .. } => {
-                self.truth.coordinators[coordinator].add(now, end + RECOVERY)
-            }
+            KillCoordinator
+            | PauseCoordinator
+            | SlowCoordinatorLink { .. }
+            | CapCoordinator { .. }
+            | SlowCoordinatorCpu { .. } => self.truth.coordinators[coordinator].add(now, end + RECOVERY),
             DeafenCoordinator | MuteCoordinator => {
                 self.truth.coordinators[coordinator].add(now, end + RECOVERY);
                 self.truth.hosts.iter_mut().for_each(|history| history.links[coordinator].add(now, end + RECOVERY));
@@ -140,6 +142,7 @@ impl World<'_> {
             Leave => self.begin_leaving(host),
             SlowHost { bytes_per_s } => self.hosts[host].bottleneck.narrow(bytes_per_s, end),
             SlowCoordinatorLink { bytes_per_s } => self.coordinators[coordinator].bottleneck.narrow(bytes_per_s, end),
+            CapCoordinator { seals_per_s } => self.coordinators[coordinator].bottleneck.cap(seals_per_s, end),
             SlowCoordinatorCpu { per_message } => {
                 self.coordinators[coordinator].cpu = Drag { each: per_message, until: end }
             }

@@ -42,6 +42,7 @@ impl World<'_> {
             }
             ToCoordinator::GaveUp { trace, rank } if *trace == follow.trace => format!("GaveUp {rank:?}"),
             ToCoordinator::Withdrawn { trace } if *trace == follow.trace => "Withdrawn".into(),
+            ToCoordinator::Spare(trace) if *trace == follow.trace => "Spare".into(),
             ToCoordinator::Notes(notes) if notes.fingerprints.to_vec().contains(&KEY.fingerprint(follow.trace)) => {
                 "Note".into()
             }

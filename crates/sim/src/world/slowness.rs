@@ -10,6 +10,10 @@ use crate::network::{Frame, Link};
 
 /// What each frame costs beyond its messages: TCP, IP and TLS headers.
 const FRAME_OVERHEAD: usize = 80;
+/// What a seal takes of a capped link. The frames of its trace add about a tenth.
+const SEAL_BYTES: usize = 5_000;
+/// A capped link's queue is at most this long. Further seals wait in their sockets.
+const LONGEST_QUEUE: Time = 80 * crate::agenda::MS;
 const TLS_RECORD: usize = 16 << 10;
 
 /// A cost that applies until some time.
@@ -32,6 +36,8 @@ pub struct Bottleneck {
     until: Time,
     /// By direction (true is up) and connection: when the frames that are waiting will have passed.
     busy_until: BTreeMap<(bool, usize), Time>,
+    /// If it is capped: when all that it has been given to send will have passed.
+    sent_by: Option<Time>,
 }
 
 impl Bottleneck {
@@ -39,10 +45,29 @@ impl Bottleneck {
         (self.bytes_per_s, self.until) = (bytes_per_s, until);
     }
 
+    pub fn cap(&mut self, seals_per_s: u64, until: Time) {
+        self.narrow(seals_per_s * SEAL_BYTES as u64 * 11 / 10, until);
+        self.sent_by.get_or_insert(0);
+    }
+
+    /// When a seal that is sent now has passed.
+    pub fn pass_seal(&mut self, now: Time) -> Time {
+        self.send_capped(SEAL_BYTES, now).unwrap_or(now)
+    }
+
+    fn send_capped(&mut self, bytes: usize, now: Time) -> Option<Time> {
+        let sent_by = self.sent_by.as_mut().filter(|_| now < self.until)?;
+        *sent_by = now.max(*sent_by) + bytes as u64 * SECOND / self.bytes_per_s;
+        Some(*sent_by)
+    }
+
     /// When a frame that is sent now has passed. Whatever still waits when the link recovers passes at once.
     fn pass(&mut self, is_up: bool, link: usize, bytes: usize, now: Time) -> Time {
-        if now >= self.until {
+        if now >= self.until || (is_up && self.sent_by.is_some()) {
             return now;
+        }
+        if let Some(sent_by) = self.send_capped(bytes, now) {
+            return sent_by.min(now + LONGEST_QUEUE);
         }
         self.busy_until.retain(|_, until| *until > now);
         let others = self.busy_until.keys().filter(|&&(up, other)| up == is_up && other != link).count() as u64;

@@ -31,7 +31,9 @@ impl World<'_> {
             let (at, request) = (self.now + self.store_delay(), request.clone());
             self.agenda.add(at, Event::StoreRequest { coordinator, sealer, sent, request, is_copy: true });
         }
-        let at = self.now + self.store_delay();
+        let link = &mut self.coordinators[coordinator].bottleneck;
+        let left_at = if matches!(request, StoreRequest::Seal(_)) { link.pass_seal(sent) } else { sent };
+        let at = left_at + self.store_delay();
         self.agenda.add(at, Event::StoreRequest { coordinator, sealer, sent, request, is_copy: false });
     }
 

@@ -34,6 +34,8 @@ pub struct Subscription {
     /// A piece has been called a repeat.
     pub told_repeat: bool,
     pub told_evicted: bool,
+    /// Its coordinator has been told that its copy is a [spare](crate::core::spares).
+    pub is_spare: bool,
 }
 
 impl Subscription {
