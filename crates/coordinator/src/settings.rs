@@ -58,13 +58,15 @@ impl Default for Settings {
     }
 }
 
-/// When hosts send this coordinator [notes](crate::notes). Tests and measurements fix the choice. See journal/notes-for-every-trace.md.
+/// When hosts send this coordinator [notes](crate::notes). At 2,000 hosts they save four fifths of what it sends to them. They are
+/// off because they miss a visit that has run for over 75 s, and because every storm at full size has collapsed with them. Turn
+/// them on only to measure. See journal/notes-for-every-trace.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Following {
     /// While that costs less than naming each flagged trace to every host.
-    #[default]
     Auto,
     Always,
+    #[default]
     Never,
 }
 

@@ -71,10 +71,8 @@ pub struct Link {
     pub sources_sent: Vec<u32>,
     /// Subscriptions with records to send, by rank.
     pub turns: [VecDeque<u64>; Rank::ALL.len()],
-    /// In the order in which they must go out.
+    /// In the order in which they must go out. A piece may be the only sign of a visit, so no answer overtakes one.
     pub owed: VecDeque<Owed>,
-    /// How many of those are answers to roll calls.
-    pub owed_answers: usize,
     /// Roll calls and pings that join `owed` behind the pieces of the next review.
     pub roll_calls: Vec<Owed>,
     pub pings: usize,

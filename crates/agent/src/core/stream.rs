@@ -21,20 +21,6 @@ const LARGE_PIECE_BYTES: u64 = 1 << 20;
 const LARGE_ROUND_TRIP_MS: u64 = 2_000;
 /// A smaller one that has used up its allowance is waited for this long.
 const ROUND_TRIP_MS: u64 = 200;
-/// So many rounds' answers wait behind pieces, since one that overtakes a piece has a needless hit.
-const MOST_OWED_ANSWERS: usize = 3;
-
-impl Link {
-    /// Every trace of the fleet waits for a host's answers, and only its own for its pieces. So the answers of a host that is far
-    /// behind go first.
-    fn next_owed(&mut self) -> Option<Owed> {
-        let is_answer = |owed: &Owed| matches!(owed, Owed::RollAnswer(_));
-        let place = if self.owed_answers > MOST_OWED_ANSWERS { self.owed.iter().position(is_answer)? } else { 0 };
-        let next = self.owed.remove(place)?;
-        self.owed_answers -= usize::from(is_answer(&next));
-        Some(next)
-    }
-}
 
 impl Agent {
     pub(super) fn ask(&mut self, link: usize, trace: TraceId, ticket: Ticket, trigger: Trigger, allowance: u64) {
@@ -108,13 +94,12 @@ impl Agent {
         {
             work += self.send_piece(link, hash, true);
         }
-        let Link { owed, owed_answers, roll_calls, pings, .. } = &mut self.links[link];
+        let Link { owed, roll_calls, pings, .. } = &mut self.links[link];
         let added = roll_calls.len() + *pings;
-        *owed_answers += roll_calls.len();
         owed.extend(roll_calls.drain(..).chain((0..std::mem::take(pings)).map(|_| Owed::Pong)));
         let mut work = 0;
         while work < slice
-            && let Some(owed) = self.links[link].next_owed()
+            && let Some(owed) = self.links[link].owed.pop_front()
         {
             match owed {
                 Owed::Piece(hash) => work += self.send_piece(link, hash, false),

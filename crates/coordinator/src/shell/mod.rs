@@ -69,7 +69,7 @@ pub struct Config {
     #[arg(long, env = "BACKTRAIL_ALL_CALLS_DIRECT")]
     pub all_calls_direct: bool,
     /// When hosts send a keyed hash of every trace ID, so that roll calls name a trace only to its own hosts.
-    #[arg(long, env = "BACKTRAIL_NOTES", value_enum, default_value_t, hide = true)]
+    #[arg(long, env = "BACKTRAIL_NOTES", value_enum, default_value_t)]
     pub notes: Following,
     #[command(flatten)]
     pub merger: MergerConfig,

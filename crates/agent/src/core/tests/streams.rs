@@ -282,7 +282,7 @@ fn a_ping_is_answered_after_the_pieces_and_answers_of_its_frame() {
 }
 
 #[test]
-fn a_host_that_is_far_behind_with_its_pieces_is_only_a_few_rounds_behind_with_its_answers() {
+fn a_host_that_is_far_behind_with_its_pieces_answers_no_round_ahead_of_them() {
     let mut rig = Rig::new(64 << 20);
     (1..=20_000).for_each(|trace| rig.record(&[span(trace, 0, 1_500)]));
     (1..=20_000).for_each(|trace| rig.agent.receive(rig.now, 0, ask(trace, trace, Class::Slow)));
@@ -290,12 +290,10 @@ fn a_host_that_is_far_behind_with_its_pieces_is_only_a_few_rounds_behind_with_it
     for round in 1..=10 {
         rig.receive(0, ToAgent::RollCall(Box::new(RollCall { round, ..RollCall::default() })));
     }
-    let answered = rig.sent.iter().filter_map(|(_, message)| match message {
-        ToCoordinator::RollAnswer(answer) => Some(answer.round),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(answered), Vec::from_iter(1..=7));
-    assert!(rig.pieces().len() < 10_000);
+    rig.wait(0);
+    let first_answer = rig.sent.iter().position(|(_, message)| matches!(message, ToCoordinator::RollAnswer(_)));
+    let last_piece = rig.sent.iter().rposition(|(_, message)| matches!(message, ToCoordinator::Piece(_)));
+    assert!(last_piece.is_some() && last_piece < first_answer, "a closing round would miss the piece's visit");
 }
 
 #[test]
