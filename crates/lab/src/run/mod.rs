@@ -99,7 +99,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     upgrade_to: Option<PathBuf>,
 
-    /// Give every request a marked ID, as an SDK does at a root. Only such traces can be found by notes
+    /// Give every request a marked ID, as an SDK does at a root. Notes serve those with no history
     #[arg(long)]
     marked_ids: bool,
 
