@@ -90,10 +90,17 @@ pub(crate) async fn delete(api: State<Api>, Path(id): Path<String>) -> Result<Js
     Ok(Json(json!({"deleted": [trace.to_string()]})))
 }
 
+/// A query that cannot be read counts, so that the search says what is wrong with it.
+fn is_condition(name: &str, value: &str) -> bool {
+    let is_empty_query =
+        name == "q" && value.parse::<backtrail_query::traceql::Query>().is_ok_and(|it| it.tests_nothing());
+    !(NO_CONDITIONS.contains(&name) || value.is_empty() || is_empty_query)
+}
+
 /// Deletes one page of a search, and answers as the search does, with `deleted` in place of `traces`.
 pub(crate) async fn delete_matching(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
     api.bucket()?;
-    if params.text("draft")?.is_some() || !params.has_name_but(&NO_CONDITIONS) {
+    if params.text("draft")?.is_some() || !params.has(is_condition) {
         return Err(Failure::bad("give a condition that the traces to delete must meet, and no draft"));
     }
     let Json(mut answer) = crate::search::search(api.clone(), params).await?;

@@ -36,8 +36,9 @@ impl Params {
         self.pairs.iter().any(|(name, _)| name.starts_with(prefix))
     }
 
-    pub fn has_name_but(&self, names: &[&str]) -> bool {
-        self.pairs.iter().any(|(name, _)| !names.contains(&&**name))
+    /// Whether any name and value pass the test.
+    pub fn has(&self, test: impl Fn(&str, &str) -> bool) -> bool {
+        self.pairs.iter().any(|(name, value)| test(name, value))
     }
 
     pub fn all(&mut self, name: &str) -> Vec<String> {

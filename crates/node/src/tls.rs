@@ -186,6 +186,8 @@ fn provider() -> Arc<CryptoProvider> {
     let mut provider = rustls::crypto::ring::default_provider();
     // It takes ten rounds where the default takes fourteen, and is as strong as the key exchange.
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    // The default is P-384, whose handshakes took a quarter of a coordinator's machine while agents dialled relays.
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
     Arc::new(provider)
 }
 

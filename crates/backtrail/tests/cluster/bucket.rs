@@ -35,6 +35,7 @@ fn on_call_keeps_and_deletes_traces_that_have_moved_and_each_change_is_audited()
         std::thread::sleep(std::time::Duration::from_millis(300));
     }
     says(&["search", "--delete"], "give a condition");
+    says(&["search", "{}", "--delete"], "give a condition");
     says(&["search", "--attribute", "parcel.to=atlantis", "--delete", "--json"], &matched);
     says(&["trace", &matched], "was deleted at");
 

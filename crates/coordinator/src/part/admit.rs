@@ -77,6 +77,7 @@ impl Turn<'_> {
         if let Some(reason) = LASTING_REASONS.into_iter().find(was_refused) {
             return Err(Outcome::Refused { class: place.class, reason });
         }
+        self.queue_inherited_if_nearly_full();
         match self.admit(trace, place) {
             Admission::Admit => {}
             Admission::Displace(victim) => self.refuse_waiting(victim, RefusalReason::Overload),

@@ -13,14 +13,19 @@ const ERRORS_AHEAD: Micros = Micros(1_500_000);
 const SAVED_FOR: Micros = Micros(50_000);
 
 impl Turn<'_> {
-    /// Nearly full, it has them all join, so that a slow one can give its place to an error.
     pub(super) fn queue_inherited_that_are_due(&mut self) {
-        let wait = (Micros::from(self.shared.settings.export_delay) * 9 / 10).min(LAST_CALL);
-        let is_nearly_full = self.backlog.len() > self.most_held() / 4 * 3
-            || self.table.len() + self.backlog.len() > self.most_traces() / 4 * 3;
+        let due_before = self.shared.now - (Micros::from(self.shared.settings.export_delay) * 9 / 10).min(LAST_CALL);
         let ahead = (DELIVERY - 2 * SILENCE - self.quota.longest_in_time).clamp(Micros::ZERO, ERRORS_AHEAD);
-        let due_before = if is_nearly_full { NEVER } else { self.shared.now - wait };
         self.backlog.queue_inherited_before(due_before, due_before + ahead);
+    }
+
+    /// Call it before each admission, since only a queued trace can give its place to an error.
+    pub(super) fn queue_inherited_if_nearly_full(&mut self) {
+        if self.backlog.len() > self.most_held() / 4 * 3
+            || self.table.len() + self.backlog.len() > self.most_traces() / 4 * 3
+        {
+            self.backlog.queue_inherited_before(NEVER, NEVER);
+        }
     }
 
     /// Call it while no other trace waits. Returns whether one has joined.

@@ -60,6 +60,18 @@ fn an_earlier_request_with_that_id_is_found_in_the_index_the_past_or_a_history()
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE: notes miss")]
+fn known_issue_notes_find_an_earlier_request_with_that_id_which_still_runs() {
+    let mut rig = recalled();
+    rig.begin(2, 0, "");
+    note(&mut rig, 2);
+    rig.run(85_000);
+    request(&mut rig);
+    rig.collect(0, 7100);
+    assert!(asked(&rig).contains(&2), "KNOWN ISSUE: notes miss a visit that has run for longer than they reach");
+}
+
+#[test]
 fn a_host_is_asked_itself_while_its_history_may_lack_the_trace() {
     type Step = fn(&mut Rig);
     let cases: [(&str, Step); 3] = [

@@ -106,6 +106,11 @@ impl Query {
         self.0.1.as_ref().map(drop).map_err(Clone::clone)
     }
 
+    /// Whether it looks at no field of a span, as `{}` does.
+    pub fn tests_nothing(&self) -> bool {
+        self.program().tests.is_empty()
+    }
+
     pub(crate) fn program(&self) -> &Program {
         static NOTHING: std::sync::LazyLock<Program> =
             std::sync::LazyLock::new(|| parser::parse("{false}").expect("it is a query"));
@@ -115,7 +120,7 @@ impl Query {
     /// The query without its comparisons of the field, for offering other values of it. `None` if that leaves no test.
     pub fn without(&self, field: &Field) -> Option<Self> {
         let text = parser::without(&self.0.0, field);
-        text.parse().ok().filter(|query: &Self| !query.program().tests.is_empty())
+        text.parse().ok().filter(|query: &Self| !query.tests_nothing())
     }
 }
 
