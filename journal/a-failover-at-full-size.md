@@ -47,3 +47,5 @@ On that seed one survivor had lately wanted no traces. When it wanted them again
 The last four rows were fitted to these seeds, and both tests have little margin.
 
 The price is that a busy heir leaves a dead coordinator's errors on their hosts alone until 5.4 s after their triggers.
+
+**No run at full size has tested this yet.** The one that was meant to [collapsed before its fault](where-the-time-goes.md#the-second-question-do-notes-and-the-new-failover-hold).

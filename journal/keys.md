@@ -62,7 +62,7 @@ The builds had the tests' profile, and the machine was crowded.
 So the whole gain is the curve's. With the same keys the later build took up to 18% more, though it has other changes too. In a profile, samples in ring, rustls, webpki and this crate came to 330 in both.
 The thread that shakes hands had 466 and 505, and most of the rise was on other threads.
 
-rustls also prefers P-384 for the key exchange, which is now most of a handshake's arithmetic. Putting X25519 first has not been tried.
+rustls also prefers P-384 for the key exchange, which is now most of a handshake's arithmetic. X25519 was put first [after that had filled a coordinator's link threads](where-the-time-goes.md#the-second-question-do-notes-and-the-new-failover-hold).
 
 ## Not done
 

@@ -5,7 +5,7 @@
 At 2,000 hosts a coordinator sent 15.5 kB for a trace, and half of that was fingerprints. [Notes](notes.md) avoided those, but were off. They did not serve an ID from an ingress, a hold, a dead coordinator's slots or a host with a stock SDK.
 In a full-size run, each survivor of a zone's loss held 39,000 inherited traces on every host, and that filled its link.
 
-**Notes are now the default wherever they pay, and serve all four.**
+**Notes now serve all four.** They were made the default, and [turned off again after the runs at full size](where-the-time-goes.md#the-second-question-do-notes-and-the-new-failover-hold).
 
 ## Options
 

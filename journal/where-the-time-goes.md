@@ -55,10 +55,12 @@ The tunnel took 0.3 to 0.7 of a core on each machine. Collection took 33.9 cores
 In the next run such agents ran for 0.45 of each second and waited for a core for 0.4 more. Their answers to roll calls then queued behind their pieces, by seconds. Every trace needs every host's answer, so each of those hosts cost all traces their `complete`, and not only its own.
 Up to 5,000 traces a second were reopened on each coordinator, and up to 7,000 read back. Near the end one host ran short of pins, and every coordinator cut its share of slow traces to 1/64: 395,000 triggers were refused with no bottleneck.
 
-So the machines mostly waited, for one another. The cures are in how they coordinate:
+So the machines mostly waited, for one another. Two cures were tried:
 
-- A host that is four rounds behind now answers before it sends pieces.
-- A few crowded hosts no longer cut the tier's share.
+| Cure | Result |
+| --- | --- |
+| A few crowded hosts no longer cut the tier's share. | Kept. Only the model of admission tests it. |
+| A host that is four rounds behind answers before it sends its pieces. | **Undone: it gave a false `complete`,** in 210 of 600 traces whose agent was paused as they got a second visit. A closing round names no trace, and an agent raises no alert for one that is being pulled, so the piece is the only sign of that visit. The simulator's storms and 576 scripted tests had passed. An answer could go first if it alerted for every piece that it passes. |
 
 ## The first table: a zone's loss
 
@@ -80,3 +82,30 @@ Two coordinators and four store nodes are killed 20 s into a storm of 60 s. One 
 | The commit | 0.63 | 1.31 | 2.84 |
 
 The survivors computed for 79% of the time and sent 230 MB/s, yet stored 9,000 traces a second each, where they had stored 12,500. [A failover at full size](a-failover-at-full-size.md) has the cause.
+
+## The second question: do notes and the new failover hold?
+
+[Notes for every trace](notes-for-every-trace.md) had run only with light hosts and no unflagged traffic, so nothing had shown what 18 million notes a second cost.
+
+Four runs of a2275bb6, which has notes, [the failover](a-failover-at-full-size.md) and [the work on stalls](stalls-are-no-shortage.md), on two sets of 78 to 88 machines. **These machines were far worse.** In each run a coordinator lost 21 to 53% of its time, and which one it was changed from run to run.
+The tunnel's one thread was three quarters busy on a coordinator before the storm began. The last two runs put the coordinators on the machines that had lost least in the run before. **Every run failed, and none reached a fault in health, so the failover is untested at this size.**
+
+| Notes | Seconds at 1.1%, then of storm | Whole in 10 s | Stored a second in the storm | Error triggers refused | Most stolen from a coordinator |
+| --- | --- | --- | --- | --- | --- |
+| `auto` | 10, 60, with a zone's loss | 9% | Collapsed before the loss | Many | 53% |
+| `auto` | 32, 35 | 13% | 4,800 | Many | 52% |
+| `auto` | 32, 35 | 17% | 13,900 | 1,124,000 | 44% |
+| `never` | 7, 35 | 41% | 53,700 | None | 21% |
+
+The runs with notes had the worse coordinators, so the table alone does not convict them. Their series do:
+
+- **They work where there is room.** At 1.1%, one coordinator's bytes for agents fell from 32 to 6 MB/s, and nine traces in ten were narrowed. That began 10 s after it first followed its slots.
+- **They add work just as a storm begins.** Standing by doubles the notes to 5 to 7 million a second, and asks for another history. A coordinator that lost only 2% of its time saw its round trip rise from 0.1 to 5 s, with 45% of its machine idle.
+- **Under that delay the histories never finish,** so it pays for notes and for whole roll calls together. In the first run no trace was ever narrowed.
+- **A note costs a link's thread about 180 ns,** or 0.45 of a core at 2.5 million a second.
+
+A tester also found that notes miss a visit which has run for over 75 s, which is a false `complete`. **So notes are off by default again.** To try next: stand by only once the own slots are narrowed, never ask for a history while hosts are late, and note running visits again.
+
+**Handshakes were a second amplifier.** Agents dial a relay for each coordinator that stalls, and their key exchange used P-384. That took a quarter of one coordinator's machine, on the threads that serve its links. Links now use X25519, whose gain has not been measured.
+
+One of those runs reported one trace with a live host's spans never stored, one that was neither stored nor refused, and a trigger left pending. The lab stopped reading 3 s after its time to settle, with backlogs still draining. I did not follow them up.
