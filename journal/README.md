@@ -53,6 +53,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [A watch that outlives its coordinator](a-watch-that-outlives-its-coordinator.md)
 - [One watcher, with one cursor for each host](one-watcher.md)
 - [Pack format 3: foreseen heads and numbered words](foreseen-heads.md)
+- [Notes for every trace](notes-for-every-trace.md)
 
 ## Overload and failover
 
@@ -84,6 +85,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 
 ## The coordinator's cost
 
+- [Why a coordinator stays at three times its floor](the-coordinators-floor.md)
 - [Cheaper deciding](cheaper-deciding.md)
 - [Cheaper digests](cheaper-digests.md)
 - [A coordinator's threads wake with cold caches](cold-caches.md)
@@ -106,7 +108,6 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [An agent that can be killed at any instant](agent-restarts.md)
 - [How often an agent wakes](agent-turns.md)
 - [An agent's CPU, and ruling out the search for secrets](agents-cpu.md)
-- [A storm's agents, and a hot host's](a-storms-agents.md)
 - [Agents send only in answer to a frame](answering-on-the-beat.md)
 - [An agent wakes once for a beat's frames](one-wake-up-a-beat.md)
 - [A store node's cost is waking up](waking-less.md)
@@ -120,6 +121,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [A death fires for visits whose Begin the pool lacks](lists-of-open-visits.md)
 - [Hiding credentials by default](redacting-by-default.md)
 - [Rules for the fleet](rules-for-the-fleet.md)
+- [A storm's agents, and a hot host's](a-storms-agents.md)
 
 ## What fires
 
@@ -158,6 +160,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 
 - [The log is the store](log-and-index.md)
 - [Span bytes through the Raft log, or beside it](packs-in-the-log.md)
+- [A pack crosses between zones twice](packs-cross-twice.md)
 - [Packing spans](pack-compression.md)
 - [Pack format 7: values go to the disk](values-in-packs.md)
 - [One path for losing sealers, late work and returning hosts](revisions-by-compare-and-set.md)
@@ -200,6 +203,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 
 - [Running 2,000 nodes from one command](local-cluster.md)
 - [A Helm chart](helm-chart.md)
+- [Pods' names, and packages](pods-and-packages.md)
 - [Certificates name roles, and tokens are split three ways](certificates-and-tokens.md)
 - [Enrolment, renewal, revocation and a change of authority](keys.md)
 - [Rolling upgrades](rolling-upgrades.md)

@@ -48,4 +48,7 @@ The last four rows were fitted to these seeds, and both tests have little margin
 
 The price is that a busy heir leaves a dead coordinator's errors on their hosts alone until 5.4 s after their triggers.
 
-**No run at full size has tested this yet.** The one that was meant to [collapsed before its fault](where-the-time-goes.md#the-second-question-do-notes-and-the-new-failover-hold).
+## At full size
+
+**No healthy tier has tested this at full size.** In [the one run that reached its fault](where-the-time-goes.md#the-third-question-does-the-failover-hold-without-notes), the tier was already shedding. The heir that I read then held at most 2,600 traces a second in the ten seconds after the loss, against 55,800.
+Its round trip rose to 0.8 s, against 2 s, and it kept storing. But it had inherited fewer traces, so that is no fair comparison.

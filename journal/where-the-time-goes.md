@@ -109,3 +109,24 @@ A tester also found that notes miss a visit which has run for over 75 s, which i
 **Handshakes were a second amplifier.** Agents dial a relay for each coordinator that stalls, and their key exchange used P-384. That took a quarter of one coordinator's machine, on the threads that serve its links. Links now use X25519, whose gain has not been measured.
 
 One of those runs reported one trace with a live host's spans never stored, one that was neither stored nor refused, and a trigger left pending. The lab stopped reading 3 s after its time to settle, with backlogs still draining. I did not follow them up.
+
+## The third question: does the failover hold without notes?
+
+One run of 04577e78 with its defaults, on 79 new machines. It was thinned (`--unflagged 0.02`), in the hope that lighter machines would lose less time. They lost more: up to 29% on coordinators, 60% on a store node and 71% on a machine of hosts.
+One coordinator was silent for 3 s, and the tier was shedding before the zone was killed. **9% of the traces were whole in 10 s,** and 1.3 million error triggers were refused. The lab read back 0.4%, with no false `complete` and a ledger that added up.
+
+| Stage, s | Before the loss: half; 90%; 99% | After it |
+| --- | --- | --- |
+| To its turn | 0.09; 1.00; 6.6 | 0.31; 2.79; 13.0 |
+| To the last change | 0.05; 0.43; 1.68 | 0.02; 0.29; 2.32 |
+| Roll calls and the wait | 7.80; 11.7; 19.2 | 7.74; 9.61; 15.7 |
+| The commit | 0.87; 2.19; 3.96 | 0.93; 1.88; 4.01 |
+
+Before the loss the coordinators computed for 68% of the time, lost 18% and were idle for 23%, each as a median. Their tunnels were 85 to 91% busy and dropped 2,000 packets a second.
+
+## What stands in the way
+
+1. **A coordinator's packets.** Its 2,000 links carry about 50,000 packets a second at 1.1%, and 60,000 in the storm. That alone takes three quarters of the tunnel's one thread on these machines, whatever the bytes. Notes do not lower it. Fewer frames would: a longer beat for hosts with nothing but a round to answer.
+2. **A coordinator's CPU,** at 250 to 420 µs a trace by the machine, against a floor of 50. [Its profile is flat](the-coordinators-floor.md), so four survivors have no slack.
+3. **One late host costs every trace.** Each seal that names it is unpacked and judged again, and a fifth of the traces are reopened.
+4. **The machines.** Stolen time differed so much between runs that only the series within a run compare.
