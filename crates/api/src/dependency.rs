@@ -12,8 +12,6 @@ use crate::Unavailable;
 use crate::reader::Opened;
 
 const KIND_PRODUCER: u64 = 4;
-/// A larger trace is not read for it.
-pub(crate) const MOST_SPANS: u64 = 10_000;
 /// Each list has OpenTelemetry's present key, and then the older ones.
 const SYSTEM_KEYS: [&str; 3] = ["db.system.name", "db.system", "messaging.system"];
 const NAME_KEYS: [&str; 3] = ["db.namespace", "db.name", "messaging.destination.name"];
@@ -42,7 +40,7 @@ impl Opened {
     pub(crate) async fn find_dependency(&self) -> Result<Option<Text>, Unavailable> {
         let evidence = &self.evidence;
         let RootCause { basis, site, .. } = Outline::cause(&evidence.headline, &evidence.triggers, &evidence.gaps);
-        if basis != Basis::Wait || site.span == 0 || self.outline.spans > MOST_SPANS {
+        if basis != Basis::Wait || site.span == 0 || !self.is_small() {
             return Ok(None);
         }
         let mut contents = self.contents();

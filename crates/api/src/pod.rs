@@ -8,7 +8,6 @@ use backtrail_rules::name;
 use futures::TryStreamExt;
 use serde::Serialize;
 
-use crate::dependency::MOST_SPANS;
 use crate::reader::Opened;
 
 #[derive(Clone, Debug, Serialize)]
@@ -24,7 +23,7 @@ impl Opened {
     pub(crate) async fn with_pod(mut self) -> Self {
         let evidence = &self.evidence;
         let RootCause { site, .. } = Outline::cause(&evidence.headline, &evidence.triggers, &evidence.gaps);
-        if site.span == 0 || self.outline.spans > MOST_SPANS {
+        if site.span == 0 || !self.is_small() {
             return self;
         }
         // Where the cause is a callee that gave no answer, the span is its caller's, whose pod is not to blame.

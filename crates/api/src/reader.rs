@@ -458,6 +458,12 @@ impl Opened {
         3 * (self.seal_bytes + chunks * self.usual_entry_bytes()) as u64
     }
 
+    /// Whether its spans may be read for its head, which takes none of the readers' budget. One chunk can have a span of 16 MiB.
+    pub fn is_small(&self) -> bool {
+        let has_chunks = self.revisions.iter().any(|revision| !revision.chunks.is_empty());
+        !has_chunks && self.outline.spans <= 10_000 && self.seal_bytes <= 2 * CHUNK_BYTES
+    }
+
     /// The largest entry that [`Self::working_bytes`] allows for. A chunk passes its usual size by up to a span.
     pub fn largest_entry_bytes(&self) -> usize {
         self.seal_bytes.max(2 * self.usual_entry_bytes())
