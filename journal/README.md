@@ -224,3 +224,4 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Checking 0.7.0](checking-0.7.0.md)
 - [Checking cluster version 12](checking-cluster-version-12.md)
 - [Checking admission, dismissal and TraceQL](checking-admission-and-dismissal.md)
+- [Checking notes, stalls and the bucket](checking-notes-stalls-and-the-bucket.md)
