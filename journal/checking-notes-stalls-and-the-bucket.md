@@ -20,6 +20,19 @@ This file says what was checked after notes for every trace, the work on stalls,
 
 The storms on one machine are three alternating runs of 04577e78 and 0.7.0, on a quiet machine of 32 cores. The deciding thread's scaling, 10,000 links, churn and twice the storm were not run.
 
+### Under pressure
+
+Three runs of 04577e78 for each row, four rows at a time on that machine. No run had an untrue gap. `pressure-twice`, `-errors`, `-burst` and `-outage` were not run.
+
+| Scenario | Links | CPU |
+| --- | --- | --- |
+| `pressure-zone` | **3 of 3 pass** | **3 of 3 pass** |
+| `pressure-thrice` | **3 of 3 pass,** at 97% of the capacity | 132, 69 and 93 errors late; 10 to 16% short in the middle |
+| `pressure-slow` | 6, 7 and 9 traces late | 88, 45 and 282 late |
+| `pressure-stalls` | 9, 14 and 14% late | 50, 55 and 44% late, with 21,000 to 30,000 triggers refused and pins of up to 3 s |
+
+With CPU as the bound, stalls and a slow coordinator are still worse than in [0.7.0's single runs](pressure-on-one-machine.md#070).
+
 ## What testers found
 
 | Change | Find | Outcome |
@@ -36,7 +49,8 @@ No tester tried packs that pass through a follower, Go's provider, quick filters
 ## The black-box scripts
 
 All 274 ran on 04577e78, and 268 passed. One showed [a new fault](bugs/naming-a-pod-read-outside-the-readers-budget.md), and passes with its fix.
-The other five use a documented step that has changed. They pass once `stores restore` is given `--replace`, and Go is built with `-overlay`.
+The other five use a documented step that has changed. They pass once `stores restore` is given `--replace`, and Go is built with `-overlay`. A non-author found those copies as strict.
+A sixth had passed only because it took the missing flag for a refusal. It passes with `--trial`.
 
 ## Tests that got weaker
 
