@@ -113,7 +113,7 @@ class GiveUpUpload(Request):
 class Curl:
     """Speaks what Python's client cannot."""
 
-    def __init__(self, options: str, service: Service, plan: str) -> None:
+    def __init__(self, options: str, service: Service, plan: str, body: int = subprocess.DEVNULL) -> None:
         self.trace_id = secrets.token_hex(16)
         command = [
             "curl",
@@ -126,7 +126,7 @@ class Curl:
             *options.split(),
         ]
         header = f"traceparent: 00-{self.trace_id}-00000000000000aa-01"
-        self._curl = subprocess.Popen([*command, "--header", header, target(service, plan)], stdout=subprocess.DEVNULL)
+        self._curl = subprocess.Popen([*command, "--header", header, target(service, plan)], stdout=body)
 
     def outcome(self) -> Outcome:
         return Outcome.FAILED if self._curl.wait() else Outcome.SERVED

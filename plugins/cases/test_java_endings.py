@@ -7,7 +7,6 @@ import signal
 import socket
 import subprocess
 from contextlib import ExitStack, closing
-from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -17,7 +16,15 @@ from conftest import NO_WAIT
 from fleet import Fleet, get, wait_for
 from services import COMMANDS, Service
 
-LEAVE_HTTP2 = partial(Curl, "--http2-prior-knowledge --max-filesize 1")
+
+class LeaveHttp2(Curl):
+    """Leaves at a header that announces more than a byte, or else once the body has begun."""
+
+    def __init__(self, service, plan):
+        super().__init__("--http2-prior-knowledge --max-filesize 1", service, plan, subprocess.PIPE)
+        with self._curl.stdout as body:
+            body.read(1)
+        self._curl.wait()
 
 
 class GiveUpHttp2(Curl):
@@ -107,9 +114,7 @@ def test_a_call_that_its_connections_age_cuts_off_is_undecided(own, alone, langu
 @pytest.mark.xdist_group("java")
 def test_a_client_that_leaves_is_no_error(fleet, running):
     service = running("java")
-    left = {plan: LEAVE_HTTP2(service, plan) for plan in ("armeria:owe", "jetty:endless", "unguarded")}
-    for client in left.values():
-        client.outcome()
+    left = {plan: LeaveHttp2(service, plan) for plan in ("armeria:owe", "jetty:endless", "unguarded")}
     left["grizzly:endless"] = Leave(service, "grizzly:endless")
     given_up = ("jetty:hang", "armeria:hang", "netty:hang", "poll")
     for plan in given_up:
@@ -119,6 +124,14 @@ def test_a_client_that_leaves_is_no_error(fleet, running):
     # Tomcat shows a reset as the client's only while the connection lasts, and curl closes that too.
     assert fired.pop("unguarded") <= {"aborted"} and fired.pop("poll") == {"aborted"}
     assert fired == {plan: {"cancelled"} if plan in given_up else set() for plan in fired}
+
+
+@pytest.mark.xdist_group("java")
+@pytest.mark.parametrize("plan", ["jetty:untold", "jetty:untold-unguarded"])
+def test_a_write_that_fails_before_jetty_has_told_its_request_why_is_no_error(fleet, running, plan):
+    client = hanging(GiveUpHttp2, running("java"), plan)
+    client.kill()
+    assert rules(fleet, {plan: client}) == {plan: set()}
 
 
 @pytest.mark.xdist_group("java")

@@ -19,10 +19,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
-import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;
-import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.Server;
@@ -122,7 +120,7 @@ public class OtherServers {
         Server server = new Server(new InetSocketAddress(HOST, 0));
         ServerConnector connector = (ServerConnector) server.getConnectors()[0];
         connector.setIdleTimeout(0);
-        connector.addConnectionFactory(new HTTP2CServerConnectionFactory(new HttpConfiguration()));
+        connector.addConnectionFactory(new JettyHttp2());
         server.setHandler(new Handler.Abstract() {
             @Override
             public boolean handle(Request request, Response response, Callback callback) throws IOException {
@@ -134,6 +132,15 @@ public class OtherServers {
                     }
                     case "/endless" -> {
                         response.getHeaders().put("content-length", ENDLESS);
+                        writeUntilLeft(body);
+                    }
+                    case "/untold", "/untold-unguarded" -> {
+                        response.getHeaders().put("content-length", ENDLESS);
+                        writeOneByte(body);
+                        JettyHttp2.awaitUntoldFailure(request);
+                        if (request.getHttpURI().getPath().endsWith("unguarded")) {
+                            writeForEver(body);
+                        }
                         writeUntilLeft(body);
                     }
                     case "/owe" -> {

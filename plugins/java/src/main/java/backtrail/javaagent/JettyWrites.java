@@ -3,6 +3,7 @@ package backtrail.javaagent;
 import static backtrail.javaagent.Reflection.call;
 
 import java.io.EOFException;
+import java.io.IOException;
 
 /** Keeps in a request's attributes how Jetty's writes have gone, which Jetty forgets. Not for applications. */
 public final class JettyWrites {
@@ -23,10 +24,27 @@ public final class JettyWrites {
         }
     }
 
+    /**
+     * The connection has refused a write. That can come before Jetty tells the request, and Jetty has not yet wrapped
+     * the cause in an {@link EOFException} then. A write that Jetty has cancelled is not awaited, and shows nothing.
+     */
+    public static void onRefusal(Object response, Throwable cause, boolean isAwaited)
+            throws ReflectiveOperationException {
+        if (isAwaited && cause instanceof IOException) {
+            noteCut(response);
+        }
+    }
+
+    /** Jetty fails a request. The cause may also be a time limit, or the handler's own. */
     public static void onFailure(Object response, Throwable cause) throws ReflectiveOperationException {
+        if (cause instanceof EOFException) {
+            noteCut(response);
+        }
+    }
+
+    private static void noteCut(Object response) throws ReflectiveOperationException {
         // Jetty answers a closed connection with a 500 of its own.
-        if (cause instanceof EOFException
-                && !response.getClass().getSimpleName().equals("ErrorResponse")) {
+        if (!response.getClass().getSimpleName().equals("ErrorResponse")) {
             int status = (Integer) call(response, "getStatus");
             if (status >= 500 || call(call(response, "getRequest"), "getAttribute", STATUS_AT_CUT) == null) {
                 set(response, STATUS_AT_CUT, (Boolean) call(response, "isCommitted") ? status : 0);

@@ -45,7 +45,11 @@ public final class ServersModule extends InstrumentationModule {
                         "ServersModule$OwedAdvice"),
                 Hook.onClass(
                         "org.eclipse.jetty.server.internal.HttpChannelState$ChannelResponse",
-                        namedOneOf("failed", "lockedFailWrite"),
+                        named("failed"),
+                        "ServersModule$RefusedWriteAdvice"),
+                Hook.onClass(
+                        "org.eclipse.jetty.server.internal.HttpChannelState$ChannelResponse",
+                        named("lockedFailWrite"),
                         "ServersModule$WriteFailureAdvice"),
                 Hook.onClass(
                         "io.helidon.webserver.http1.Http1ServerResponse",
@@ -75,6 +79,20 @@ public final class ServersModule extends InstrumentationModule {
     }
 
     /** Jetty forgets why a write has failed, and would blame a handler that then gives up for its short body. */
+    public static final class RefusedWriteAdvice {
+        private RefusedWriteAdvice() {}
+
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        public static void onEnter(
+                @Advice.This Object response,
+                @Advice.Argument(0) Throwable cause,
+                @Advice.FieldValue("_writeCallback") Object writer)
+                throws ReflectiveOperationException {
+            JettyWrites.onRefusal(response, cause, writer != null);
+        }
+    }
+
+    /** Runs as Jetty fails a request, whether or not a write is under way. */
     public static final class WriteFailureAdvice {
         private WriteFailureAdvice() {}
 
