@@ -20,10 +20,13 @@ startCluster(
   ...NO_EXPORT_DELAY,
 );
 
-/** Opens a cause from the first view once it has this many traces, and compares it with healthy requests. */
-async function compare(service, operation, hasNone = false) {
+/**
+ * Opens a cause from the first view once its incident has 30 traces, and compares it with healthy requests. A baseline's
+ * traces have causes too, so the filter must tell the incident's from them.
+ */
+async function compare(service, operation, filter, hasNone = false) {
   const isWanted = (kind) => kind.service === service && kind.operation === operation && kind.count >= 30;
-  const { kind } = await until(async () => (await api("kinds")).kinds?.find(isWanted));
+  const { kind } = await until(async () => (await api(`kinds?${filter}`)).kinds?.find(isWanted));
   await page.goto(site);
   await page.click(`a.cause[href*="kind=${kind}"]`);
   if (hasNone) await shows(".apart", "No healthy request of this kind is stored");
@@ -32,7 +35,7 @@ async function compare(service, operation, hasNone = false) {
 }
 
 test("two clicks name the bad deploy's version and country, and a third narrows the search", async () => {
-  await compare("rates", "GET /price");
+  await compare("rates", "GET /price", "class=error");
   await shows(".apart tr", /parcel\.country NO100%/);
   await page
     .locator(".apart tr", { hasText: /service\.version 1\.5\.0100%/ })
@@ -46,7 +49,7 @@ test("two clicks name the bad deploy's version and country, and a third narrows 
 });
 
 test("two clicks name the slow instance's host, and another cause's baseline is not used for it", async () => {
-  await compare("routing", "SELECT lanes", true);
+  await compare("routing", "SELECT lanes", "class=slow&min_duration=400ms", true);
   await shows(".apart tbody tr:first-child", `host.name ${named("routing-1").host}`);
 });
 
