@@ -11,4 +11,12 @@ The plug-in knew a closed connection by `EOFException` alone. A handler that wro
 
 **Test.** `test_a_write_that_fails_before_jetty_has_told_its_request_why_is_no_error` holds Jetty between the two steps, and failed each time before the fix.
 
+## A second race
+
+**Wrong guess.** That this was all. With the fix above, 9 of 300 clients that were killed in a download still fired `failed`.
+The Java agent ends the span both in Jetty's failure listener and as the request completes. When the two overlap, the span gets two exceptions, and the plug-in cleared a span's error only if it had exactly one.
+It now clears the error if every exception is a closed connection's. After that, none of 3,000 such requests fired, and 13 of them had two exceptions. Either race could have been the one that the test met.
+
+Netty, Armeria, Grizzly, Undertow and Tomcat each had 300 to 500 clients leave in each of several ways, and none fired `failed`.
+
 **Also found.** The old test's client never left the bare servlet by choice: curl 7.88 applies `--max-filesize` only to an announced length. It downloaded at full speed for 120 s, which starved the tests beside it.

@@ -127,7 +127,7 @@ def test_a_client_that_leaves_is_no_error(fleet, running):
 
 
 @pytest.mark.xdist_group("java")
-@pytest.mark.parametrize("plan", ["jetty:untold", "jetty:untold-unguarded"])
+@pytest.mark.parametrize("plan", ["jetty:untold", "jetty:untold-unguarded", "jetty:untold-twice"])
 def test_a_write_that_fails_before_jetty_has_told_its_request_why_is_no_error(fleet, running, plan):
     client = hanging(GiveUpHttp2, running("java"), plan)
     client.kill()

@@ -6,6 +6,7 @@ import com.linecorp.armeria.common.HttpResponseWriter;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.context.Context;
 import io.undertow.Undertow;
 import io.undertow.server.HttpServerExchange;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -125,7 +127,8 @@ public class OtherServers {
             @Override
             public boolean handle(Request request, Response response, Callback callback) throws IOException {
                 OutputStream body = Content.Sink.asOutputStream(response);
-                switch (request.getHttpURI().getPath()) {
+                String path = request.getHttpURI().getPath();
+                switch (path) {
                     case "/short" -> {
                         response.getHeaders().put("content-length", 2);
                         writeOneByte(body);
@@ -134,11 +137,15 @@ public class OtherServers {
                         response.getHeaders().put("content-length", ENDLESS);
                         writeUntilLeft(body);
                     }
-                    case "/untold", "/untold-unguarded" -> {
+                    case "/untold", "/untold-unguarded", "/untold-twice" -> {
                         response.getHeaders().put("content-length", ENDLESS);
                         writeOneByte(body);
                         JettyHttp2.awaitUntoldFailure(request);
-                        if (request.getHttpURI().getPath().endsWith("unguarded")) {
+                        if (path.equals("/untold-twice")) {
+                            // So does the Java agent's failure listener, if it runs as the handler ends.
+                            Span.current().recordException(new EofException());
+                        }
+                        if (path.equals("/untold-unguarded")) {
                             writeForEver(body);
                         }
                         writeUntilLeft(body);

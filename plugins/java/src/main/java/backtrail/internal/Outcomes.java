@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -32,8 +33,9 @@ public final class Outcomes {
             "^[\\w.]*\\.((AsyncRequestNotUsable|ClientAbort|CloseNow|Eof|ClosedChannel)Exception|IOException: (Broken pipe|Connection reset by peer|Client reset the stream))");
 
     /** The same and more, by type alone, for a connection that is known to be closed. */
-    private static final Pattern CLOSED_CONNECTION = Pattern.compile(
-            ".*(\\.IO|NativeIo|\\.Socket|Closed(Channel|Session|Stream)|Eof|EOF|ClientAbort|Close(Now|Connection)|ServerConnection|SslClosedEngine|HttpClosed|StreamReset|QuietException.Runtime)Exception");
+    private static final Predicate<String> CLOSED_CONNECTION = Pattern.compile(
+                    ".*(\\.IO|NativeIo|\\.Socket|Closed(Channel|Session|Stream)|Eof|EOF|ClientAbort|Close(Now|Connection)|ServerConnection|SslClosedEngine|HttpClosed|StreamReset|QuietException.Runtime)Exception")
+            .asMatchPredicate();
 
     /** Those of them that only a server's own connection throws. */
     private static final Set<String> ABORTS = Set.of(
@@ -41,7 +43,8 @@ public final class Outcomes {
             "org.eclipse.jetty.io.EofException",
             "io.helidon.webserver.ServerConnectionException");
 
-    private static final Pattern JETTYS_CUT_UPLOAD = Pattern.compile("org.eclipse.jetty.server.*HttpEofException");
+    private static final Predicate<String> JETTYS_CUT_UPLOAD =
+            Pattern.compile("org.eclipse.jetty.server.*HttpEofException").asMatchPredicate();
 
     private static final int MAX_CAUSES = 16;
 
@@ -205,32 +208,35 @@ public final class Outcomes {
         }
         // Jetty's client has the same exception as its server.
         if (isCutUpload(span)
-                || ABORTS.contains(thrown(span, "type"))
-                        && !thrown(span, "stacktrace").contains(".jetty.client.")) {
+                || threwOnly(span, "type", ABORTS::contains)
+                        && threwOnly(span, "stacktrace", trace -> !trace.contains(".jetty.client."))) {
             return Ending.CLIENT;
         }
         return hasUnreadBody(ended, span) ? Ending.WHOLE : null;
     }
 
     private static boolean isCutUpload(SpanData span) {
-        return !span.getEvents().isEmpty()
-                && JETTYS_CUT_UPLOAD.matcher(thrown(span, "type")).matches();
+        return threwOnly(span, "type", JETTYS_CUT_UPLOAD);
     }
 
     /** Jetty ends a whole response with an exception if the rest of its request has not come. */
     private static boolean hasUnreadBody(Place ended, SpanData span) {
-        return thrown(span, "type").startsWith("org.eclipse.jetty.io.QuietException")
-                && thrown(span, "message").matches(".*(Unconsumed|Early EOF)")
+        return threwOnly(span, "type", type -> type.startsWith("org.eclipse.jetty.io.QuietException"))
+                && threwOnly(span, "message", message -> message.matches(".*(Unconsumed|Early EOF)"))
                 && !ended.response.isShort();
     }
 
-    /** This part of the span's exception, if it has just one. */
-    private static String thrown(SpanData span, String part) {
-        List<String> parts = span.getEvents().stream()
+    /** Whether the span has exceptions, and this part of each fits. Two threads may each record one as they end it. */
+    private static boolean threwOnly(SpanData span, String part, Predicate<String> fits) {
+        return !span.getEvents().isEmpty()
+                && thrown(span, part).findAny().isPresent()
+                && thrown(span, part).allMatch(fits);
+    }
+
+    private static Stream<String> thrown(SpanData span, String part) {
+        return span.getEvents().stream()
                 .map(event -> event.getAttributes().get(AttributeKey.stringKey("exception." + part)))
-                .filter(Objects::nonNull)
-                .toList();
-        return parts.size() == 1 ? parts.get(0) : "";
+                .filter(Objects::nonNull);
     }
 
     private static boolean isCancelledRpc(Attributes attributes) {
@@ -261,7 +267,7 @@ public final class Outcomes {
     /** Takes off the error that the stock span has for a closed connection, and leaves any of the application's. */
     private static SpanData withStatus(SpanData span, int status) {
         AttributesBuilder attributes = span.getAttributes().toBuilder();
-        boolean isFailedWrite = CLOSED_CONNECTION.matcher(thrown(span, "type")).matches();
+        boolean isFailedWrite = threwOnly(span, "type", CLOSED_CONNECTION);
         if (status == 0 && isFailedWrite) {
             // An exception fails a request that has no status.
             List<EventData> others = span.getEvents().stream()
@@ -273,7 +279,7 @@ public final class Outcomes {
             attributes.put(STATUS, status);
         }
         String type = Objects.toString(span.getAttributes().get(ERROR_TYPE), "");
-        if (isFailedWrite && type.equals(thrown(span, "type")) || type.equals("_OTHER")) {
+        if (isFailedWrite && thrown(span, "type").anyMatch(type::equals) || type.equals("_OTHER")) {
             attributes.remove(ERROR_TYPE);
         }
         return new Changed(span, attributes, isFailedWrite && status < 500 ? StatusData.unset() : span.getStatus());
