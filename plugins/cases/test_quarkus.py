@@ -8,7 +8,7 @@ from clients import Curl, Fetch, GiveUp, Leave
 from conftest import NO_WAIT
 from fleet import Fleet, get
 from services import QUARKUS, Service
-from test_java_endings import LEAVE_HTTP2, GiveUpHttp2, hanging, rules
+from test_java_endings import GiveUpHttp2, LeaveHttp2, hanging, rules
 
 pytestmark = pytest.mark.xdist_group("quarkus")
 HTTP1, HTTP2 = partial(Curl, "--http1.0"), partial(Curl, "--http2-prior-knowledge")
@@ -36,7 +36,7 @@ WAYS = {
     "client leaves a stream": (Leave, "stream", set()),
     "client leaves a download": (Leave, "endless", set()),
     "client leaves a body with a length": (Leave, "owe", set()),
-    "HTTP/2 client leaves": (LEAVE_HTTP2, "owe", set()),
+    "HTTP/2 client leaves": (LeaveHttp2, "owe", set()),
 }
 
 
