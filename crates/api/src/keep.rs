@@ -175,11 +175,9 @@ impl Api {
         }
         let vetted = self.search_pools(PoolSearch::vetting(rand::random(), traces)).await?;
         let words = HashMap::from_iter(vetted.matches.least.iter().map(|it| (it.trace, it.order)));
-        // In a rolling upgrade, the entry's host may be unable to vouch for it.
-        let is_upgrading = vetted.answered.values().any(|&age_ms| age_ms == Some(PoolSearch::CANNOT_VET));
-        found.matches.least.retain(|it| words.get(&it.trace).map_or(is_upgrading, |&order| order != Match::UNWELL));
+        found.matches.least.retain(|it| words.get(&it.trace).is_some_and(|&order| order != Match::UNWELL));
         found.matches.merge(Matches::default(), limit);
-        found.answered.retain(|host, _| matches!(vetted.answered.get(host), Some(None | Some(PoolSearch::CANNOT_VET))));
+        found.answered.retain(|host, _| vetted.answered.get(host) == Some(&None));
         Ok(found)
     }
 

@@ -57,8 +57,8 @@ impl Version {
     pub const UNNUMBERED: Self = Self(9);
     /// Release 0.6.0, the first that runs beside its successor. Greetings stay in this version for good.
     pub const FIRST: Self = Self(10);
-    /// The oldest that this program writes. It is never later than the previous release's newest.
-    pub const OLDEST: Self = Self::FIRST;
+    /// The oldest that a peer may speak, which is the previous release's newest. Stored data may be in any earlier version.
+    pub const OLDEST: Self = Self(11);
     pub const NEWEST: Self = Self(NEWEST_NUMBER);
 
     /// Runs `work`, which encodes or decodes in this version.
@@ -105,7 +105,7 @@ impl Version {
 /// What a node writes until it learns that its readers know more.
 impl Default for Version {
     fn default() -> Self {
-        Self::OLDEST
+        Self::FIRST
     }
 }
 
@@ -266,5 +266,14 @@ mod tests {
             "the peer speaks versions 12 to 13, and this node versions 10 to 11: upgrade this node"
         );
         assert!(refusal(13, 11).ends_with("upgrade the peer"));
+    }
+
+    #[test]
+    fn this_program_speaks_with_0_7_0_and_refuses_0_6_0() {
+        let up_to = |newest| Versions { oldest: Version::FIRST, newest: Version(newest) };
+        assert_eq!(Versions::OURS.agree(up_to(11)), Ok(Version(11)));
+        assert_eq!(up_to(11).agree(Versions::OURS), Ok(Version(11)));
+        assert!(Versions::OURS.agree(up_to(10)).unwrap_err().to_string().ends_with("upgrade the peer"));
+        assert!(up_to(10).agree(Versions::OURS).unwrap_err().to_string().ends_with("upgrade this node"));
     }
 }

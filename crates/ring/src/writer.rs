@@ -542,8 +542,7 @@ impl Upkeep {
 
     fn add_source(&mut self, source: &Source) -> io::Result<u32> {
         let (mut source, capacity) = (source.clone(), self.geometry.table(Table::Sources).1);
-        // An agent of 0.5.0 does not put the resource back, so it is left out only once room is getting short.
-        if self.sources.len() > capacity / 4 && source.resource == self.resource {
+        if self.source_count > 0 && source.resource == self.resource {
             source.resource.clear();
         }
         let encoded = postcard::to_stdvec(&source).map_err(io::Error::other)?;

@@ -26,7 +26,6 @@ mod stays;
 #[cfg(test)]
 mod tests;
 mod thresholds;
-mod twins;
 mod unaccounted;
 mod unnamed;
 mod view;

@@ -103,9 +103,6 @@ pub struct PoolSearch {
 }
 
 impl PoolSearch {
-    /// The [`PoolMatches::reached_age_ms`] of a host that gets a [vetting](Self::vetting) without its traces, as in version 10.
-    pub const CANNOT_VET: u64 = u64::MAX;
-
     /// A host answers within this time. A vetting follows a search, and on-call waits for both.
     pub fn time_ms(&self) -> u64 {
         if self.vetted.is_empty() { POOL_SEARCH_MS } else { POOL_SEARCH_MS / 2 }
@@ -119,9 +116,8 @@ impl PoolSearch {
             service: None,
             operation: None,
             min_duration_ns: None,
-            // No host understands this filter, so one that takes this for a search says that it has reached only the least age.
-            attributes: vec![String::new()],
-            age_ms: Self::CANNOT_VET..=Self::CANNOT_VET,
+            attributes: Vec::new(),
+            age_ms: 0..=0,
             limit: traces.len(),
             is_baseline: true,
             asked_at_ms: None,

@@ -33,8 +33,8 @@ impl Journal {
             half: 0,
             len: 0,
             snapshot_len: 0,
-            version: Version::OLDEST,
-            next_version: Version::OLDEST,
+            version: Version::FIRST,
+            next_version: Version::FIRST,
         }
     }
 
@@ -57,7 +57,7 @@ impl Journal {
     /// `None` if the word is corrupt.
     pub fn stored_version(memory: &Memory, control: usize) -> Option<Version> {
         match memory.load(control).to_be_bytes() {
-            [0, 0, 0, 0, 0, 0, 0, 0] => Some(Version::OLDEST),
+            [0, 0, 0, 0, 0, 0, 0, 0] => Some(Version::FIRST),
             [number, inverted, ..] => Some(Version(number)).filter(|&it| number == !inverted && it >= Version::FIRST),
         }
     }

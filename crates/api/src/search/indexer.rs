@@ -15,7 +15,6 @@ use foldhash::{HashMap, HashSet};
 use super::harvest::Harvest;
 use super::index::{View, failed};
 use super::measure::Measurer;
-use super::outdated;
 use super::run::Run;
 use super::segment::Commits;
 use super::share::{LONGEST_WAIT, OFFERED_FOR, Offer};
@@ -149,8 +148,7 @@ impl Indexer {
 
     /// What another replica offers of the segment's terms, as long as that is worth waiting for.
     async fn offer(&mut self, shard: u32, commits: Commits) -> Offer {
-        // A leader of 0.6.0 has other terms for outdated seals.
-        if self.api.index.leads(shard) || outdated::follows(&*self.api.store, shard, commits.0).await != Ok(false) {
+        if self.api.index.leads(shard) {
             return Offer::Never;
         }
         let wait = self.waits.entry(shard).or_insert((commits, Instant::now()));

@@ -121,23 +121,17 @@ async fn a_message_about_a_whole_fleet_is_taken_and_each_of_its_alerts_is_listed
 
 #[tokio::test]
 async fn a_baseline_takes_only_requests_whose_entry_has_ended_well_and_to_which_no_host_objects() {
-    for (reached_age_ms, expected) in [(None, [3, 4]), (Some(PoolSearch::CANNOT_VET), [2, 3])] {
-        let node = Node::start().await;
-        node.store.state().inquirer = Some(Box::new(move |inquiry| {
-            let Inquiry::Search(search) = inquiry else { return Vec::new() };
-            let (found, reached_age_ms) = match search.vetted.is_empty() {
-                true => (Vec::from_iter((1..=5).map(|trace| (trace, 7)).take(search.limit)), None),
-                false => (
-                    [1, 3, 4, 5].map(|it| (it, Match::ENDED_WELL)).into_iter().chain([(1, Match::UNWELL)]).collect(),
-                    reached_age_ms,
-                ),
-            };
-            let least =
-                found.into_iter().map(|(trace, order): (u128, _)| Match { order, trace: trace.into() }).collect();
-            let (matches, answered) = (Matches { least, has_more: false }, vec![(HostId::of("a"), reached_age_ms)]);
-            vec![Some(tagged::encode(&FleetMatches { matches, roster: vec!["a".into()], answered }).into())]
-        }));
-        let (_, kept) = post(&node, "triggers", json!({"baseline": true, "limit": 2})).await;
-        assert_eq!(kept["trace_ids"], json!(expected.map(|trace| format!("{trace:032x}"))));
-    }
+    let node = Node::start().await;
+    node.store.state().inquirer = Some(Box::new(|inquiry| {
+        let Inquiry::Search(search) = inquiry else { return Vec::new() };
+        let found = match search.vetted.is_empty() {
+            true => Vec::from_iter((1..=5).map(|trace| (trace, 7)).take(search.limit)),
+            false => [1, 3, 4, 5].map(|it| (it, Match::ENDED_WELL)).into_iter().chain([(1, Match::UNWELL)]).collect(),
+        };
+        let least = found.into_iter().map(|(trace, order): (u128, _)| Match { order, trace: trace.into() }).collect();
+        let (matches, answered) = (Matches { least, has_more: false }, vec![(HostId::of("a"), None)]);
+        vec![Some(tagged::encode(&FleetMatches { matches, roster: vec!["a".into()], answered }).into())]
+    }));
+    let (_, kept) = post(&node, "triggers", json!({"baseline": true, "limit": 2})).await;
+    assert_eq!(kept["trace_ids"], json!([3, 4].map(|trace| format!("{trace:032x}"))));
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use backtrail_model::version::Version;
+use backtrail_model::version::Versions;
 use futures::future::BoxFuture;
 use rand::seq::SliceRandom;
 use rustls::pki_types::CertificateDer;
@@ -27,8 +27,6 @@ use crate::{Role, Stream, parse, throttled};
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 /// A certificate that needs no quorum is handed out unlisted after this long.
 const LISTING_PATIENCE: Duration = Duration::from_secs(1);
-/// Between nodes of this version, a second message follows the answer: whether the certificate is listed.
-const TELLS_IF_LISTED: Version = Version(11);
 
 /// A certificate, as the store lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +53,7 @@ pub(super) struct Request {
     pub on_behalf_of: Option<(Vec<u8>, String)>,
 }
 
+/// A second message follows it: whether the certificate is listed.
 type Answer = Result<Vec<u8>, String>;
 
 pub(super) struct Renewed {
@@ -82,14 +81,15 @@ impl Keys {
         stream.send_greeting(request).await?;
         let (theirs, answer) =
             stream.receive_greeting::<Answer>().await.with_context(|| format!("a {role} hung up"))?;
-        let is_listed = theirs.newest < TELLS_IF_LISTED || stream.receive_greeting::<bool>().await?.1;
+        Versions::OURS.agree(theirs)?;
+        let (_, is_listed) = stream.receive_greeting().await?;
         Ok(Renewed { leaf: answer.map_err(|refusal| anyhow!(refusal))?.into(), is_listed })
     }
 
     /// Answers one request of a peer with this role.
     pub async fn serve_renewal(&self, mut stream: Stream, role: Role) -> io::Result<()> {
         let serving = async {
-            let (theirs, request) = stream.receive_greeting::<Request>().await?;
+            let (_, request) = stream.receive_greeting::<Request>().await?;
             let (address, name) = (stream.socket().peer_addr()?, request.name.clone());
             let caller = (stream.peer_chain()[0].to_vec(), address.to_string());
             let answer = self.answer(request, role, caller).await;
@@ -100,10 +100,7 @@ impl Keys {
                 throttled!(warn, %address, name, error, "gave no certificate");
             }
             stream.send_greeting(answer).await?;
-            if theirs.newest >= TELLS_IF_LISTED {
-                stream.send_greeting(is_listed).await?;
-            }
-            Ok(())
+            stream.send_greeting(is_listed).await
         };
         timeout(PATIENCE, serving).await?
     }

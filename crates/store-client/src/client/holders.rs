@@ -7,7 +7,6 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backtrail_model::version::Version;
 use backtrail_node::{Issued, Security};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -19,7 +18,6 @@ use crate::protocol::Request;
 use crate::rpc::Message;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
-const TAKES_LINKED: Version = Version(11);
 
 /// The number of changes of hands so far, and the names' holders. `None` if that number is the one that the caller knows.
 type List = Option<(u64, Vec<Issued>)>;
@@ -60,7 +58,7 @@ impl Shared {
         let (mut shown, mut shown_to) = (HashSet::new(), None);
         loop {
             tokio::time::sleep(ASK_EVERY).await;
-            let Some(layout) = self.view.layout().filter(|it| it.cluster_version >= TAKES_LINKED) else { continue };
+            let Some(layout) = self.view.layout() else { continue };
             if shown_to.replace(layout.cluster).is_some_and(|former| former != layout.cluster) {
                 shown.clear();
                 security.renew_soon();

@@ -183,6 +183,4 @@ fn a_host_vouches_only_for_requests_that_have_entered_it_and_ended_well() {
     rig.wait(100);
     let words = [(1, Match::ENDED_WELL), (2, Match::UNWELL), (3, Match::UNWELL), (4, Match::UNWELL)];
     assert_eq!(rig.pool_matches()[0].matches.least, words.map(|(trace, order)| Match { order, trace: id(trace) }));
-    rig.receive(0, question(PoolSearch::vetting(2, Vec::new())));
-    assert_eq!(rig.pool_matches()[0].reached_age_ms, Some(PoolSearch::CANNOT_VET));
 }

@@ -114,7 +114,7 @@ impl Numbers {
 impl Log {
     pub fn new(control: usize, hot: Region, cold: Region) -> Self {
         Self {
-            version: Version::OLDEST,
+            version: Version::FIRST,
             control,
             hot: Hot::new(hot),
             cold: Cold(cold),
