@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use backtrail_model::record::{Body, Header, Record, flag, records};
 use backtrail_model::tier::{Identity, Tier};
@@ -350,7 +350,7 @@ fn a_busy_agent_does_not_rest_between_the_steps_of_a_relayed_dial() {
     const THIS_TEST: &[&str] = &["a_busy_agent_does_not_rest"];
     let (folder, door) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let hung = TcpListener::bind("127.0.0.1:0").unwrap();
-    let _agent = AgentProcess::start(THIS_TEST, folder.path(), door.local_addr().unwrap(), &["--pool-size=1MiB"]);
+    let agent = AgentProcess::start(THIS_TEST, folder.path(), door.local_addr().unwrap(), &["--pool-size=1MiB"]);
     let ((mut link, _), mut codec) = (door.accept().unwrap(), Codec::default());
     support::greet(&mut link, &mut codec).unwrap();
     link.set_nodelay(true).unwrap();
@@ -368,11 +368,20 @@ fn a_busy_agent_does_not_rest_between_the_steps_of_a_relayed_dial() {
             std::thread::sleep(Duration::from_millis(10));
         }
     });
-    let is_prompt = |mut relayed: &TcpStream| {
-        let opened = Instant::now();
-        relayed.read_exact(&mut [0]).is_ok() && opened.elapsed() < Duration::from_millis(20)
+    // An agent that has just had an export still takes exports as it rests, and nothing else.
+    let export = || agent.export(&from_pod(1, [span(1, 1, text("note", "n"))]));
+    let greets_before_it_takes_exports = |mut relayed: &TcpStream| {
+        (0..3).for_each(|_| _ = export());
+        relayed.set_nonblocking(true).unwrap();
+        relayed.read_exact(&mut [0]).is_ok()
     };
-    assert_eq!(door.incoming().flatten().take(20).filter(is_prompt).take(4).count(), 4);
+    export();
+    // A dial that a stall of the machine has outdated does not keep the agent awake, so not every dial counts.
+    let mut in_a_row = 0;
+    eventually("four dials in a row go on with no rest", || {
+        in_a_row = if greets_before_it_takes_exports(&door.accept().unwrap().0) { in_a_row + 1 } else { 0 };
+        in_a_row == 4
+    });
 }
 
 #[test]

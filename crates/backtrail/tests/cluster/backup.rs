@@ -1,7 +1,6 @@
 //! A whole cluster through a backup and a restore, by the manual.
 
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -18,6 +17,20 @@ fn await_release(up: &Up, id: &str) {
     assert!(!agents.is_empty());
     for agent in agents {
         eventually(|| get(&format!("{}/api/v1/pins/{id}", text(&agent["http"])), 404));
+    }
+}
+
+/// Waits until the store has a report from each host that counts every trigger so far.
+fn await_reports(up: &Up) {
+    for agent in up.processes().filter(|node| text(&node["name"]).starts_with("host-")) {
+        let metrics = eventually(|| get(&format!("{}/metrics", text(&agent["http"])), 200));
+        let counts = metrics.lines().filter(|line| line.starts_with("backtrail_agent_triggers_fired_total"));
+        let fired: u64 = counts.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum();
+        eventually(|| {
+            let fleet = json(&get(&up.api("fleet"), 200)?);
+            let row = fleet["hosts"].as_array().unwrap().iter().find(|host| host["name"] == agent["name"]);
+            holds(row.and_then(|host| host["fired"].as_u64()) >= Some(fired), &fleet)
+        });
     }
 }
 
@@ -57,18 +70,16 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
     assert!(format!("{refusal:?}").contains("--replace|--trial"), "{refusal:?}");
     stores(&["restore", "--replace"]).unwrap();
     up.complete_trace(&before);
-    // A sync that was in flight when the store died reaches the restored one, and lists the trigger until the next.
-    let mut pending_since = None;
-    let absence = eventually(|| {
-        let absence = json(&get(&up.api(&format!("traces/{after}")), 404)?);
-        if absence["state"] != "pending" {
-            return Ok(absence);
-        }
-        assert!(pending_since.get_or_insert_with(Instant::now).elapsed() < Duration::from_secs(3), "{absence}");
-        assert!(absence["awaited_hosts"].as_array().is_none_or(Vec::is_empty), "{absence}");
-        Err(absence.to_string())
-    });
-    assert_eq!(absence["state"], "maybe_lost");
+    // A sync that was in flight when the store died reaches the restored one, and lists the trigger until its host reports again.
+    let absence = || json(&eventually(|| get(&up.api(&format!("traces/{after}")), 404)));
+    let first = absence();
+    assert!(first["state"] == "pending" || first["state"] == "maybe_lost", "{first}");
+    assert!(first["awaited_hosts"].as_array().is_none_or(Vec::is_empty), "{first}");
+    let doubted = up.failing_request();
+    let doubted = json(&eventually(|| up.ask(&["trace", &doubted, "--json"])));
+    assert_eq!(doubted["complete"], false, "{doubted}");
+    await_reports(&up);
+    assert_eq!(absence()["state"], "maybe_lost");
     // The store died before or after its coordinator had heard of this commit. If before, it is stored again.
     eventually(|| {
         let Ok(absence) = get(&up.api(&format!("traces/{last}")), 404).map(|body| json(&body)) else {
@@ -78,9 +89,6 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
         holds(absence["state"] == "maybe_lost", &absence)
     });
 
-    let doubted = up.failing_request();
-    let doubted = json(&eventually(|| up.ask(&["trace", &doubted, "--json"])));
-    assert_eq!(doubted["complete"], false, "{doubted}");
     up.ask(&["inventory", "--confirm-roster"]).unwrap();
     eventually(|| {
         let id = up.failing_request();

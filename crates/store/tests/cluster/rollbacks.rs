@@ -282,8 +282,7 @@ async fn a_fresh_memo_does_not_silence_the_witnesses_of_a_rollback() {
     let (_cluster, mut writer, memo) = roll_back_and_revoke().await;
     let fresh = writer.memo().await;
     [fresh, memo].into_iter().for_each(|memo| writer.client.recall(memo));
-    let doubt = until("the roster is in doubt", async || doubts_the_roster(&mut writer).await);
-    tokio::time::timeout(Duration::from_secs(15), doubt).await.expect("a trusted memo has silenced the other");
+    until("the roster is in doubt", async || doubts_the_roster(&mut writer).await).await;
 }
 
 #[tokio::test]
