@@ -79,7 +79,10 @@ class Export(NamedTuple):
 
 
 class Step(NamedTuple):
-    """A real service has "begun" a visit and ended its inner spans, or has made its calls and is "ending" it."""
+    """A real service has "begun" a visit and ended its inner spans, or has made its calls and is "ending" it.
+
+    A visit is "called" once its caller has ended the span of that call, whatever the answer was.
+    """
 
     trace: str
     visit: int

@@ -24,11 +24,12 @@ class Course:
 
     begun: dict[int, float] = field(default_factory=dict)
     ending: dict[int, float] = field(default_factory=dict)
+    called: dict[int, float] = field(default_factory=dict)
     deaths: dict[int, float] = field(default_factory=dict)
     has_vain_call: bool = False  # a callee never began, and it or its caller was killed
 
     def note(self, step: Step) -> None:
-        (self.begun if step.what == "begun" else self.ending)[step.visit] = step.at
+        {"begun": self.begun, "called": self.called, "ending": self.ending}[step.what][step.visit] = step.at
 
     def find_deaths(self, request: Request, start: float, timeline: Timeline) -> None:
         """A process may die between a visit's beginning and its first step."""
@@ -45,11 +46,11 @@ class Course:
                 self.has_vain_call |= bool(was_dead) or visit.parent in self.deaths
 
     def spans_ended(self, request: Request, place: int) -> int:
-        """So many of a visit's spans surely ended. A death may take its own span and those of its calls."""
+        """So many of a visit's spans surely ended. A death may take its own span, and those of unended calls."""
         if place not in self.deaths:
             return request.visits[place].spans
-        calls = sum(visit.parent == place and not visit.is_late for visit in request.visits)
-        return request.visits[place].spans - 1 - calls
+        calls = {callee for callee, visit in enumerate(request.visits) if visit.parent == place and not visit.is_late}
+        return request.visits[place].spans - 1 - len(calls - self.called.keys())
 
     def triggers(self, request: Request, timeline: Timeline) -> Iterator[Trigger]:
         yield from self._failures(request, timeline)

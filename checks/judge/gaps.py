@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from checks.events import Body, Gap
+from checks.events import Absence, Body, Gap
 from checks.judge.facts import COMMIT_SECONDS, Case, Facts, Finding
 from checks.profiles import EXPORT_WAIT_SECONDS
 
@@ -130,12 +130,23 @@ def _is_cause(facts: Facts, case: Case, body: Body, cause: str | None, host: str
             absences = facts.timeline.outside(host, _seeming_start(facts, case, body), body.stored_at)
             return any(absence.back <= body.stored_at for absence in absences)
         case "crashed":
-            return facts.timeline.lost_pool(host, _seeming_start(facts, case, body), body.stored_at)
+            period = _seeming_start(facts, case, body), body.stored_at
+            goodbyes = (absence for absence in facts.timeline.outside(host, *period) if absence.said_goodbye)
+            return facts.timeline.wiped(host, *period) or not all(_clears(facts, case, body, it) for it in goodbyes)
         case "evicted":
             return facts.may_have_evicted(host, _seeming_start(facts, case, body) - CALLER_SECONDS, body.stored_at)
         case "no_counts":
             return host in facts.first_exports
     return False
+
+
+def _clears(facts: Facts, case: Case, body: Body, goodbye: Absence) -> bool:
+    """A goodbye that was heard in time clears its host of each trace in which it had no part. A stock SDK's cannot."""
+    if goodbye.host in case.hosts or goodbye.host in facts.first_exports:
+        return False
+    own = (fault for fault in facts.timeline.of(goodbye.host, goodbye.sent, goodbye.sent) if fault.begin < goodbye.sent)
+    listeners = (facts.timeline.of(who, goodbye.sent, body.stored_at) for who in ("coordinator", "store"))
+    return goodbye.received + NEWS_SECONDS < min(body.as_of, body.stored_at) and not any(own) and not any(listeners)
 
 
 def _lacks_entry(facts: Facts, case: Case, body: Body) -> bool:

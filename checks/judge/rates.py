@@ -1,9 +1,9 @@
-"""The rates count what the clients sent: nothing twice, and everything that they do not say they may lack."""
+"""The rates count what the clients sent: nothing twice, and everything but what they truly say they may lack."""
 
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from checks.events import Rates, Visit
+from checks.events import Point, Rates, Visit
 from checks.judge.facts import UNSEEN_LAG_SECONDS, Facts, Finding
 
 STEP_SECONDS = 10
@@ -31,15 +31,19 @@ def check(facts: Facts) -> Iterator[Finding]:
         if served.is_entry:
             by_service[""].append(served)
     for rates in facts.rates:
-        for kind, detail in _compare(rates, by_service.get(rates.service, [])):
+        for kind, detail in _compare(facts, rates, by_service.get(rates.service, [])):
             yield Finding(kind, "", f"{rates.node}, {rates.service or 'the fleet'}: {detail}", facts.start, rates.sent)
 
 
-def _compare(rates: Rates, sent: list[Served]) -> Iterator[tuple[str, str]]:
+def _compare(facts: Facts, rates: Rates, sent: list[Served]) -> Iterator[tuple[str, str]]:
     if not rates.points or rates.points[-1].begin + STEP_SECONDS < rates.sent - DELAY_SECONDS:
         yield "rates stop short of the present", f"{len(rates.points)} points"
-    lacks = {int(point.begin // STEP_SECONDS): point.lacks for point in rates.points if point.lacks is not None}
-    owed = [it for it in sent if all(step in lacks and it.visit.host not in lacks[step] for step in it.steps)]
+    hosts = {it.visit.host for it in sent}
+    counted_hosts = {
+        int(point.begin // STEP_SECONDS): {host for host in hosts if not _may_lack(facts, rates, point, host)}
+        for point in rates.points
+    }
+    owed = [it for it in sent if all(it.visit.host in counted_hosts.get(step, ()) for step in it.steps)]
     for what in ("requests", "failed"):
         counted = sum(getattr(point, what) for point in rates.points)
         least = sum(it.least for it in owed if it.visit.fails or what == "requests")
@@ -47,6 +51,22 @@ def _compare(rates: Rates, sent: list[Served]) -> Iterator[tuple[str, str]]:
         if not least <= counted <= most:
             kind = "rates count too much" if counted > most else "rates silently lack requests"
             yield kind, f"{counted} {what}, against {least} to {most}"
+
+
+def _may_lack(facts: Facts, rates: Rates, point: Point, host: str) -> bool:
+    """The point says that it may lack the host's requests, and it is the first, is recent or lies beside a fault."""
+    if point.lacks is not None and host not in point.lacks:
+        return False
+    begin, end = point.begin - DELAY_SECONDS, point.begin + STEP_SECONDS + DELAY_SECONDS
+    if point.begin <= facts.start or rates.sent < end:
+        return True
+    # A coordinator or a store node can lose the counts of any earlier point.
+    return any(
+        fault.node.startswith(("coordinator", "store"))
+        or (fault.begin <= end and (point.lacks is None or fault.node == host))
+        for fault in facts.timeline.faults
+        if begin <= fault.end
+    )
 
 
 def _served(facts: Facts) -> Iterator[Served]:

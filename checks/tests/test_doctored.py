@@ -497,6 +497,22 @@ class Doctored(Judged):
         self.shows(counting("", 2, 1, []), "rates count too much")
         self.shows(counting("", 2, 0, [], until=150), "rates stop short of the present")
 
+    def test_the_rates_may_lack_a_hosts_requests_only_beside_a_fault(self) -> None:
+        def is_excused(lacks: list[str] | None, *faults: Fault) -> bool:
+            points = [Point(begin, 0, 0, lacks if begin == 150 else []) for begin in range(90, 200, 10)]
+            later = [visit._replace(begin=55, end=55) for visit in VISITS]
+            sample = Sample().change(Request, lambda request: request.trace == UNFLAGGED, visits=later)
+            points[1] = Point(100, 1, 0, [])
+            sample.add(Rates("store-0", "svc/1", END, points), *faults)
+            return "rates silently lack requests" not in sample.findings()
+
+        for lacks in (["host-1"], None):
+            self.assertFalse(is_excused(lacks))
+            self.assertTrue(is_excused(lacks, Fault("host-1", "kill", 158, 159)))
+            self.assertTrue(is_excused(lacks, Fault("coordinator-0", "kill", 180, 181)))
+            self.assertFalse(is_excused(lacks, Fault("host-1", "kill", 180, 181), Fault("store-0", "kill", 120, 121)))
+            self.assertEqual(is_excused(lacks, Fault("host-2", "kill", 158, 159)), lacks is None)
+
 
 class Plumbing(unittest.TestCase):
     def test_a_history_is_read_as_it_was_written(self) -> None:

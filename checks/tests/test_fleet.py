@@ -57,6 +57,16 @@ class Churn(Judged):
         self.shows(away("host-9", 101, 110, said_goodbye=True).holding(SPANS, doubt))
         self.shows(away("host-9", 101, 110).holding(SPANS, doubt), "untrue gap: unverified")
 
+    def test_a_goodbye_that_was_heard_clears_a_host_that_had_no_part(self) -> None:
+        def doubted(host: str, *faults: Fault) -> set[str]:
+            sample = away(host, 101, 110, said_goodbye=True).add(*faults).change(Body, stored_at=106)
+            return sample.holding(SPANS, (host, "unverified:crashed")).findings()
+
+        self.assertEqual(doubted("host-9"), {"untrue gap: unverified"})
+        self.assertEqual(doubted("host-2"), set())
+        for node in ("host-9", "coordinator-0", "store-0"):
+            self.assertEqual(doubted("host-9", Fault(node, "pause", 100, 100.9)), set())
+
     def test_later_requests_do_not_list_a_host_that_has_gone(self) -> None:
         doubt = ("host-9", "unverified:unreachable")
         self.shows(away("host-9", 100, 110).holding(SPANS, doubt))

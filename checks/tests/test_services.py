@@ -59,6 +59,14 @@ class Services(Judged):
         self.shows(crashed().holding(SPANS[:4], ("host-2", "crashed")), "surviving spans never stored")
         self.shows(crashed().holding(SURVIVORS, ("host-2", "crashed"), ("host-1", "crashed")), "untrue gap: crashed")
 
+    def test_a_death_takes_no_span_of_a_call_that_had_ended(self) -> None:
+        def without_the_calls_span(*steps: Step) -> set[str]:
+            sample = served(FAILING, 100.5, 100.6).add(Fault("app-1", "kill", 100.7, 101), *steps)
+            return sample.holding([*SPANS[:2], *SPANS[4:]], ("host-1", "crashed")).findings()
+
+        self.assertEqual(without_the_calls_span(), set())
+        self.assertEqual(without_the_calls_span(Step(FLAGGED, 2, "called", 100.6)), {"surviving spans never stored"})
+
     def test_a_death_after_a_visit_takes_nothing_of_it(self) -> None:
         sample = served(FAILING, 100.5, 100.6).add(Fault("app-2", "kill", 102, 103)).change(Body, stored_at=106)
         sample.holding(SURVIVORS, ("host-2", "crashed"))

@@ -30,6 +30,7 @@ async function play(visit) {
     await fetch(`${callee.url}?${new URLSearchParams({ plan: JSON.stringify(callee) })}`)
       .then((answer) => answer.text())
       .catch(() => {});
+    note(callee, "called", Date.now());
   }
   note(visit, "ending", Date.now());
   for (const work of visit.late) setTimeout(playLate, work.delay_seconds * 1000, work);

@@ -54,6 +54,7 @@ def play(visit: dict[str, Any]) -> None:
     for callee in visit["calls"]:
         with suppress(requests.RequestException):
             requests.get(callee["url"], {"plan": json.dumps(callee)})
+        note(callee, "called")
     note(visit, "ending")
     for work in visit["late"]:
         threading.Timer(work["delay_seconds"], play_late, (work, context.get_current())).start()
