@@ -72,25 +72,34 @@ fn kills_with_a_full_table_of_pins_leave_every_trigger_stored_or_refused() {
     let (seen, mute) = (collected.clone(), TcpListener::bind("127.0.0.1:0").unwrap());
     let start = |to| AgentProcess::start(&["kills_with_a_full_table"], folder.path(), to, &["--pool-size=2MiB"]);
     let (recorder, mut random) = (recorder(folder.path()), SmallRng::seed_from_u64(1));
+    let collecting = coordinator(Duration::from_millis(2), Default::default(), move |event| {
+        if let Seen::Trace(trace, stream, evicted) = event {
+            seen.lock().unwrap().entry(trace).or_insert_with(Vec::new).push((spans(stream), evicted));
+        }
+    });
     for round in Vec::from_iter(1..=FLAGGED).chunks(100) {
         let agent = start(mute.local_addr().unwrap());
         eventually("the agent runs", || agent.request("GET", "/metrics").is_some());
+        eventually("it has read the earlier rounds", || agent.metric("triggers_fired_total") >= (round[0] - 1) as f64);
         for &trace in round {
             request(&recorder, trace.into(), "n");
             recorder.trigger(trace.into(), Class::Error, REASON);
         }
         std::thread::sleep(Duration::from_micros(random.random_range(0..60_000)));
     }
-    let agent = start(coordinator(Duration::ZERO, Default::default(), move |event| {
-        if let Seen::Trace(trace, stream, evicted) = event {
-            seen.lock().unwrap().insert(trace, (spans(stream), evicted));
-        }
-    }));
+    // Each of these agents is killed as soon as one more of its pinned traces has been collected.
+    let collections = || collected.lock().unwrap().values().map(Vec::len).sum::<usize>();
+    for _ in 0..5 {
+        let (before, agent) = (collections(), start(collecting));
+        agent.wait_until_ready();
+        eventually("a trace is collected", || collections() > before || agent.metric("pins") == 0.0);
+    }
+    let agent = start(collecting);
     agent.wait_until_ready();
     let outcomes = || ["triggers_stored_total", "triggers_refused_total"].map(|name| agent.metric(name));
     eventually("every trigger has an outcome", || outcomes().iter().sum::<f64>() >= FLAGGED as f64);
     let ([stored, refused], collected) = (outcomes(), collected.lock().unwrap());
     assert_eq!([stored + refused, agent.metric("triggers_fired_total")], [FLAGGED as f64; 2]);
     assert!(refused > 0.0 && stored > 0.0 && collected.len() == stored as usize, "{stored} stored");
-    assert!(collected.values().all(|&(spans, evicted)| spans == 2 || evicted));
+    assert!(collected.values().flatten().all(|&outcome| outcome == (2, false)));
 }

@@ -9,8 +9,10 @@ use backtrail_wire::notes::Notes;
 
 use crate::rig::{Rig, TRACE, Via};
 
+const MEMORY: u64 = 4 << 20;
+
 pub fn followed() -> Rig {
-    followed_with(4, 4 << 20)
+    followed_with(4, MEMORY)
 }
 
 pub fn followed_with(hosts: usize, memory: u64) -> Rig {
@@ -104,9 +106,10 @@ fn every_host_is_asked_unless_the_index_must_have_all_of_the_traces_notes() {
             "a full index",
             |_| {},
             |rig| {
-                let fingerprints = (0..400_000).map(Fingerprint).collect();
+                // Notes may take half of the memory, and each takes at least eight bytes.
+                let fingerprints = (0..=MEMORY / 2 / 8).map(Fingerprint).collect();
                 rig.send(3, ToCoordinator::Notes(Notes { fingerprints, ..Notes::default() }));
-                rig.run(300);
+                rig.run(200);
             },
         ),
     ];
@@ -231,11 +234,13 @@ fn a_stock_sdks_host_is_sent_the_trace_only_when_it_exports_a_span_of_it_even_lo
             assert_eq!(asked(&rig), [0, 1], "{has_heir} {exported_ms} {is_new}");
             // With no later round in which to vouch for the watch, every host gets a last look.
             rig.run(exported_ms - 10_000);
-            rig.hosts.iter_mut().for_each(|host| host.rolls_heard = 0);
+            rig.hosts.iter_mut().for_each(|host| (host.rolls_heard, host.last_looks_heard) = (0, 0));
             rig.loose_span(3, entry, exported_ms);
             note(&mut rig, 3);
             rig.run(2000);
             assert_eq!(asked(&rig), [3], "{has_heir} {exported_ms} {is_new}");
+            assert_eq!(rig.hosts[3].last_looks_heard, 0, "the host is to watch the trace, and not only to look for it");
+            assert_eq!(rig.revise(3, 8000), "3 spans, host-3 unverified");
         }
     }
 }

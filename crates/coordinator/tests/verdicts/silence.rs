@@ -92,15 +92,17 @@ fn dead_hosts_do_not_make_their_coordinator_seem_slow() {
 
 #[test]
 fn a_congested_coordinator_waits_for_a_queued_answer_before_a_later_revision() {
-    let mut rig = Rig::without_wait(8);
-    let (entry, trail) = rig.pair(Via::Queue);
-    rig.collect(0, 500);
-    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 400);
-    rig.run(500);
-    rig.hosts[3].delay_ms = 3000;
-    rig.visit(2, entry, &trail);
-    rig.revise(2, 9000);
-    assert_eq!(rig.verdicts(), ["2 spans", "3 spans"]);
+    for queued_for_ms in [0, 500] {
+        let mut rig = Rig::without_wait(8);
+        let (entry, trail) = rig.pair(Via::Queue);
+        rig.collect(0, 500);
+        rig.hosts.iter_mut().for_each(|host| host.delay_ms = 400);
+        rig.run(queued_for_ms);
+        rig.hosts[3].delay_ms = 3000;
+        rig.visit(2, entry, &trail);
+        rig.revise(2, 9000);
+        assert_eq!(rig.verdicts(), ["2 spans", "3 spans"], "{queued_for_ms} ms");
+    }
 }
 
 #[test]

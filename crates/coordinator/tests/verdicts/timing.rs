@@ -180,6 +180,19 @@ fn a_congested_coordinator_does_not_blame_a_host_whose_answers_queue() {
 }
 
 #[test]
+fn a_queue_that_begins_with_the_trace_blames_no_host_either() {
+    for (delay_ms, is_blamed) in [(0, true), (600, false)] {
+        let mut rig = Rig::without_wait(8);
+        rig.run(500);
+        rig.hosts[4..].iter_mut().for_each(|host| host.delay_ms = delay_ms);
+        rig.hosts[3].delay_ms = 2300;
+        rig.visit(0, 70, "");
+        let verdicts = rig.collect(0, 2500);
+        assert_eq!(verdicts[0].contains("host-3"), is_blamed, "{verdicts:?}");
+    }
+}
+
+#[test]
 fn records_that_a_roll_call_finds_need_no_second_one_if_they_are_older_than_it() {
     let mut rig = Rig::new(4);
     let (entry, trail) = rig.pair(Via::Proxy);
