@@ -77,4 +77,21 @@ The rest cannot be both sound and quiet. Take a goroutine that wakes, reads a wo
 | --- | --- |
 | A gap in every open request | Each leader election, metrics push or credential refresh would spoil the traces in flight. A job that runs after its request would still be missed. |
 | The same, only for goroutines that a request has ever woken | An error reporter's worker is such a goroutine, so each failure would spoil its neighbours. |
-| A mark for each slot of a buffered channel | Exact, and not built. It doubles the writes of every buffered send in the program, and misses queues behind a mutex. |
+
+### Jobs that wait in a channel
+
+**Wrong guess.** A mark for each slot of a buffered channel was first rejected as too costly. But the argument above does not cover a channel: the runtime does see who sent each value. A busy pool always takes its jobs from the buffer or from a blocked sender, so the gap was missing just when the service was loaded.
+
+The overlay now notes the sender of each slot, and follows a blocked sender too. It makes nine more insertions in the runtime.
+
+| On a shared machine, three runs | Before | After |
+| --- | --- | --- |
+| A buffered send and receive | 52 to 58 ns | 51 to 52 ns |
+| `make(chan int, 1)` | 53 to 65 ns, 1 allocation | 118 to 150 ns, 3 |
+| `make(chan error, 1)` | 92 to 103 ns, 2 allocations | 135 to 142 ns, 3 |
+
+Each slot also takes 16 bytes. A buffered `chan struct{}` has no notes: its values hold no job, and a semaphore would tie each poller to a request.
+
+A worker may take its job and then an object from a pool that is a channel. So a goroutine also keeps the last giver that woke it, which counts if the later one has ended.
+
+Three cases are left, and in each the same events fit a worker that does its own work: a job that comes through shared memory, a call after the giver has ended, and a queued job after which the worker has taken another request's value.

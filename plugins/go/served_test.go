@@ -244,13 +244,11 @@ func TestCallsWithNoContextAfterTheHandlerLeaveOneGap(t *testing.T) {
 	assert.Equal(t, request.TraceId, agent.last().TraceId)
 }
 
-// waitUntilIdle returns once a goroutine of the test waits for a job.
-func waitUntilIdle(t *testing.T) {
-	idle := regexp.MustCompile(`\[chan receive\]:\nbacktrail\.` + t.Name() + `\.func`)
-	require.Eventually(t, func() bool {
-		stacks := make([]byte, 1<<20)
-		return idle.Match(stacks[:runtime.Stack(stacks, true)])
-	}, time.Minute, time.Millisecond)
+// isWaiting tells whether a function of the test waits to "send" or to "receive" on a channel.
+func isWaiting(t *testing.T, to string) bool {
+	test, _, _ := strings.Cut(t.Name(), "/")
+	stacks := make([]byte, 1<<20)
+	return regexp.MustCompile(`\[chan ` + to + `\]:\nbacktrail\.` + test + `\.func`).Match(stacks[:runtime.Stack(stacks, true)])
 }
 
 func TestAWorkersCallWithNoContextLeavesAGapOnlyWhileItsGiverIsOpen(t *testing.T) {
@@ -263,7 +261,7 @@ func TestAWorkersCallWithNoContextLeavesAGapOnlyWhileItsGiverIsOpen(t *testing.T
 			done <- true
 		}
 	}()
-	waitUntilIdle(t)
+	require.Eventually(t, func() bool { return isWaiting(t, "receive") }, time.Minute, time.Millisecond)
 	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { jobs <- true; <-done }))
 	agent.last()
 	jobs <- true
@@ -282,21 +280,86 @@ func TestATimersCallWithNoContextLeavesAGap(t *testing.T) {
 	assert.Contains(t, agent.log(), "call request")
 }
 
-func TestKnownIssueOfAQueuedJobsCallWithNoContext(t *testing.T) {
+// gapsOfJob counts a request's gaps. It queues a job, which a worker takes once isQueued, and waits for the job's call.
+func gapsOfJob(t *testing.T, queue func(), isQueued func() bool, take func()) int {
 	needOverlay(t)
 	agent, api, done := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool)
-	jobs := make(chan bool, 1)
 	go func() {
-		for len(jobs) == 0 {
+		for !isQueued() {
 			time.Sleep(time.Millisecond)
 		}
-		<-jobs
+		take()
 		fetch(context.Background(), &http.Transport{}, api)
 		close(done)
 	}()
-	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { jobs <- true; <-done }))
+	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { queue(); <-done }))
 	agent.last()
-	knownIssue("a_queued_go_jobs_call_with_no_context_leaves_a_gap", t, strings.Contains(agent.log(), "call request"))
+	return strings.Count(agent.log(), "call request")
+}
+
+func TestAJobThatWaitedInAChannelLeavesAGap(t *testing.T) {
+	var jobs chan int
+	never := make(chan int)
+	for name, way := range map[string]struct {
+		size, ahead int
+		queue, take func()
+	}{
+		"in the buffer":      {3, 1, func() { jobs <- 1 }, func() { <-jobs; <-jobs }},
+		"with no buffer":     {0, 0, func() { jobs <- 1 }, func() { <-jobs }},
+		"behind a full one":  {1, 1, func() { jobs <- 1 }, func() { <-jobs; <-jobs }},
+		"chosen by a select": {1, 0, func() { selectSend(jobs, never) }, func() { selectReceive(jobs, never) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			jobs = make(chan int, way.size)
+			for range way.ahead {
+				jobs <- 0
+			}
+			isQueued := func() bool { return len(jobs) > way.ahead || isWaiting(t, "send") }
+			assert.Equal(t, 1, gapsOfJob(t, way.queue, isQueued, way.take))
+		})
+	}
+}
+
+func selectSend(jobs, other chan int) {
+	select {
+	case jobs <- 1:
+	case <-other:
+	}
+}
+
+func selectReceive(jobs, other chan int) {
+	select {
+	case <-jobs:
+	case <-other:
+	}
+}
+
+func TestAWorkersOwnJobAheadOfARequestsLeavesNoGap(t *testing.T) {
+	jobs := make(chan string, 2)
+	jobs <- "refresh"
+	assert.Zero(t, gapsOfJob(t, func() { jobs <- "quote" }, func() bool { return len(jobs) == 2 }, func() { <-jobs }))
+}
+
+func TestAWorkerKeepsItsJobThoughItTakesFromAPoolWhatAnEndedRequestPutBack(t *testing.T) {
+	needOverlay(t)
+	agent, api, jobs, pool := start(t), elsewhere(t, http.NotFoundHandler()), make(chan chan bool), make(chan int, 1)
+	go func() {
+		done := <-jobs
+		<-pool
+		fetch(context.Background(), &http.Transport{}, api)
+		close(done)
+	}()
+	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { pool <- 1 }))
+	agent.last()
+	require.Eventually(t, func() bool { return isWaiting(t, "receive") }, time.Minute, time.Millisecond)
+	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { done := make(chan bool); jobs <- done; <-done }))
+	agent.waitFor("call request")
+}
+
+func TestKnownIssueOfAQueuedJobsCallWithNoContext(t *testing.T) {
+	var hasJob atomic.Bool
+	gaps := gapsOfJob(t, func() { hasJob.Store(true) }, hasJob.Load, func() {})
+	knownIssue("a_queued_go_jobs_call_with_no_context_leaves_a_gap", t, gaps > 0)
 }
 
 func TestAServerWithNoHandlerPassesNoCopiedTrailOn(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 type Marks interface {
 	BacktrailMark() any
 	BacktrailSetMark(mark any)
-	BacktrailGiver() any
+	BacktrailGivers() [2]any
 }
 
 // mark stands for a request. A goroutine may keep it for good, so it holds no span.
@@ -43,9 +43,10 @@ func (r Request) Unmark(former any) {
 // started works for the one that has handed it a job, while that is open.
 func (p *Processor) owner() *mark {
 	own, _ := p.Marks.BacktrailMark().(*mark)
-	giver, _ := p.Marks.BacktrailGiver().(*mark)
-	if giver != nil && p.isInRequest(giver.span) && (own == nil || !p.isInRequest(own.span)) {
-		return giver
+	for _, given := range p.Marks.BacktrailGivers() {
+		if giver, _ := given.(*mark); giver != nil && p.isInRequest(giver.span) && (own == nil || !p.isInRequest(own.span)) {
+			return giver
+		}
 	}
 	return own
 }
