@@ -4,9 +4,24 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { api, browser, dir, named, page, quote, restart, shows, site, startCluster, stored, until } from "./harness.js";
+import {
+  X_IS_NEVER_SLOW,
+  api,
+  browser,
+  dir,
+  named,
+  page,
+  quote,
+  restart,
+  rules,
+  shows,
+  site,
+  startCluster,
+  stored,
+  until,
+} from "./harness.js";
 
-startCluster("--demo", "--tls", "--stores", "1", "--store-flags=--retention 10s");
+startCluster("--demo", "--tls", "--stores", "1", "--store-flags=--retention 10s", ...rules(X_IS_NEVER_SLOW));
 
 test("an expired trace says so, and is no longer listed", async () => {
   const id = await quote("atlantis");

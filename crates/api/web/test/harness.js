@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { after, afterEach, before, beforeEach } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -63,6 +63,15 @@ export const alterOutline = (change) => alterAnswers(/\/outline/, change);
 
 /** For a cluster whose tests send their OTLP at once, so that no trace waits for an exporter. */
 export const NO_EXPORT_DELAY = ["--agent-flags=--otlp-export-delay 200ms", "--coordinator-flags=--export-delay 200ms"];
+
+/** The flags that give every host these rules. */
+export function rules(text) {
+  writeFileSync(`${dir}/rules.toml`, text);
+  return ["--rules", `${dir}/rules.toml`];
+}
+
+/** The demo refuses a parcel to `x`, which flags nothing unless a busy machine makes the refusal slow. */
+export const X_IS_NEVER_SLOW = "[[ignore]]\nattributes = { 'parcel.to' = 'x' }\ntriggers = ['slow']";
 
 export const startCluster = (...flags) =>
   before(async () => {

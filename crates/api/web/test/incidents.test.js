@@ -1,24 +1,13 @@
 // The demo's bad deploy and slow instance, explained with no guessing.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { NO_EXPORT_DELAY, api, dir, named, page, shows, site, startCluster, until } from "./harness.js";
+import { NO_EXPORT_DELAY, api, named, page, rules, shows, site, startCluster, until } from "./harness.js";
 
 // On a busy machine, the threshold that the fleet learns in its first seconds can be any.
-writeFileSync(`${dir}/rules.toml`, "[[rule]]\nname = 'late'\nspans = 'entry'\nmin_duration = '400ms'");
-startCluster(
-  "--demo",
-  "--incidents",
-  "--rules",
-  `${dir}/rules.toml`,
-  "--coordinators",
-  "1",
-  "--stores",
-  "1",
-  ...NO_EXPORT_DELAY,
-);
+const LATE = "[[rule]]\nname = 'late'\nspans = 'entry'\nmin_duration = '400ms'";
+startCluster("--demo", "--incidents", ...rules(LATE), "--coordinators", "1", "--stores", "1", ...NO_EXPORT_DELAY);
 
 /**
  * Opens a cause from the first view once its incident has 30 traces, and compares it with healthy requests. A baseline's

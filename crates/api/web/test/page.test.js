@@ -6,11 +6,13 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 
 import {
+  X_IS_NEVER_SLOW,
   alterAnswers,
   alterOutline,
   named,
   page,
   quote,
+  rules,
   sendChain,
   shows,
   site,
@@ -18,7 +20,7 @@ import {
   stored,
 } from "./harness.js";
 
-startCluster("--demo", "--coordinators", "2");
+startCluster("--demo", "--coordinators", "2", ...rules(X_IS_NEVER_SLOW));
 
 test("the first view names the failing service, and leads to its span", async () => {
   await page.goto(`${site}/trace/${await quote("atlantis")}`);

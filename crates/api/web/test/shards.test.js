@@ -14,9 +14,9 @@ test("a search says that shards are out of reach, and shows the traces of the ot
   const { groups, stores } = await api("cluster");
   const shards = groups.filter((group) => group.shard !== null).map((group) => group.nodes);
   const survivors = (lost) => stores.filter((store) => !lost.includes(store.address));
-  const lost = shards.find((lost) =>
-    shards.some((nodes) => survivors(lost).every((store) => nodes.includes(store.address))),
-  );
+  const left = (lost) => shards.filter((nodes) => survivors(lost).every((store) => nodes.includes(store.address)));
+  // A single shard may have none of the traces.
+  const [lost] = shards.toSorted((one, other) => left(other).length - left(one).length);
   for (const store of stores) if (lost.includes(store.address)) process.kill(named(store.name).pid, "SIGKILL");
 
   const survivor = named(survivors(lost)[0].name).http;
