@@ -65,7 +65,9 @@ def test_a_spool_that_is_harmed_is_replaced(own, tmp_path, language, harm):
         harm(spool)
         assert get(f"{service}/ok").status == 200
         if spool.suffix == ".ring":
-            wait_for(lambda: set(spools(service.agent)) - {spool})
+            # A new ring has its name before it is in use, and lists the open request only after that.
+            [new] = wait_for(lambda: set(spools(service.agent)) - {spool})
+            wait_for(lambda: bytes.fromhex(hung.trace_id) in new.read_bytes())
         else:
             wait_for(lambda: spool.exists() and not os.path.samestat(spool.stat(), os.fstat(old.fileno())))
     assert fleet.first(get(f"{service}/fail")).counts == {language: 1}
