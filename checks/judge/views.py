@@ -20,7 +20,9 @@ def _expected(facts: Facts, view: View) -> list[list[str]]:
     revisions = facts.cases[view.trace].revisions
     latest = [body for body in revisions if view.revision <= body.revision and body.stored_at <= view.at]
     if view.way == "status":
-        return [[str(body.complete) for body in revisions if body.revision <= last.revision] for last in latest]
+        # Nodes of two releases give one revision in two forms.
+        verdicts = {body.revision: str(body.complete) for body in revisions}
+        return [[verdict for number, verdict in verdicts.items() if number <= last.revision] for last in latest]
     if view.way == "binary status":
         return [[str(min(last.revision, 255)), str(int(last.complete))] for last in latest]
     spans = next((body.spans for body in revisions if body.revision == view.revision), [])
