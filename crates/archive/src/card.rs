@@ -1,7 +1,7 @@
 //! What a part knows of one trace, apart from its spans and evidence.
 
+use backtrail_model::TraceId;
 use backtrail_model::ruling::Filing;
-use backtrail_model::{Refusal, TraceId};
 use backtrail_pack::{Extent, Outline};
 use serde::{Deserialize, Serialize};
 
@@ -10,8 +10,8 @@ pub struct Card {
     pub trace: TraceId,
     /// From the first. Rulings are not applied: a read applies them, as it does for a trace in the log.
     pub seals: Vec<Sealed>,
-    /// For a trace that has no seal.
-    pub refusal: Option<Refusal>,
+    /// For a trace that has no seal: all its refusals so far, as its shard files them.
+    pub refusals: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,7 +31,7 @@ mod writer;
 pub use bucket::{Bucket, Error, Name, Prefix};
 pub use card::{Card, Entry, Sealed};
 pub use location::Location;
-pub use manifest::{Decrees, Listing, Manifest};
+pub use manifest::{Decrees, Listing, Manifest, Reach};
 pub use marks::{Mark, Marks};
 pub use object_store;
 pub use part::{Part, Wanted};

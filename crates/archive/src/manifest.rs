@@ -36,8 +36,17 @@ pub struct Listing {
     pub listed_unix_ns: RangeInclusive<u64>,
     /// From the earliest start to the latest work or trigger.
     pub active_unix_ns: RangeInclusive<u64>,
-    /// These traces were revised during its upload, and count as not in it.
+    /// The highest log position of its seals. Any later seal of one of its traces came after the move.
+    pub last_position: u64,
+    /// These traces count as not in it, since a later part has them with more seals.
     pub omitted: Vec<backtrail_model::TraceId>,
+}
+
+/// The latest times of a manifest's traces. A search can do without the manifest after them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    pub listed_unix_ns: u64,
+    pub active_unix_ns: u64,
 }
 
 /// An object with the decrees of one move.
@@ -60,6 +69,14 @@ impl Manifest {
         self.parts.retain(|part| !part.has_expired(&expired_before_us) || spared(part.number));
         let oldest = self.parts.iter().map(|part| *part.stored_unix_us.start()).fold(expired_before_us(None), u64::min);
         self.decrees.retain(|decrees| decrees.unix_us >= oldest);
+    }
+
+    pub fn reach(&self) -> Reach {
+        let of_traces = || self.parts.iter().filter(|part| part.class.is_some());
+        Reach {
+            listed_unix_ns: of_traces().map(|part| *part.listed_unix_ns.end()).max().unwrap_or(0),
+            active_unix_ns: of_traces().map(|part| *part.active_unix_ns.end()).max().unwrap_or(0),
+        }
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = Name> {

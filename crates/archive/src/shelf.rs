@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::groups::Groups;
-use crate::{Bucket, Card, Error, Listing, Manifest, Name, Part, Prefix, decode};
+use crate::{Bucket, Card, Error, Listing, Manifest, Name, Part, Prefix, Reach, decode};
 
 const DOWNLOADS_AT_ONCE: usize = 16;
 
@@ -63,9 +63,17 @@ pub struct Shelf {
     /// In the manifest's order.
     pub parts: Vec<Part>,
     groups: Groups,
+    /// See [`Self::unread`].
+    pub unread: Option<(Reach, Error)>,
 }
 
 impl Shelf {
+    /// What a search has in place of a shelf that cannot be read, and why. It has no part.
+    pub fn unread((name, through): (Name, u64), reach: Reach, why: Error) -> Self {
+        let manifest = Manifest { through, ..Manifest::default() };
+        Self { name: Some(name), manifest, unread: Some((reach, why)), ..Self::default() }
+    }
+
     /// The shelf of a later manifest. It shares the guides that this one has, and leaves out what [has been swept](Error::is_expiry).
     pub async fn succeeded_by(
         &self,
@@ -89,7 +97,7 @@ impl Shelf {
         let is_kept = |part: &Result<Part, Error>| !part.as_ref().is_err_and(|it| it.is_expiry(&expired_before_us));
         let parts: Vec<_> =
             opening.buffered(DOWNLOADS_AT_ONCE).filter(|part| ready(is_kept(part))).try_collect().await?;
-        Ok(Self { name: Some(name), manifest, groups: self.groups.succeeded_by(&parts), parts })
+        Ok(Self { name: Some(name), manifest, groups: self.groups.succeeded_by(&parts), parts, unread: None })
     }
 
     pub fn part(&self, number: u32) -> Option<&Part> {
@@ -99,6 +107,11 @@ impl Shelf {
     /// Whether a part of stored traces has the trace's fingerprint.
     pub fn may_hold(&self, trace: TraceId) -> bool {
         self.holders(trace, false).next().is_some()
+    }
+
+    /// The same, if the trace's seal at this position came after its move.
+    pub fn holds_before(&self, trace: TraceId, position: u64) -> bool {
+        self.holders(trace, false).map(|part| part.listing.last_position).max().is_some_and(|last| last < position)
     }
 
     fn holders(&self, trace: TraceId, refusals: bool) -> impl Iterator<Item = &Part> {

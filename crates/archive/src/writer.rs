@@ -86,16 +86,16 @@ pub struct Built {
     stored_unix_us: RangeInclusive<u64>,
     listed_unix_ns: RangeInclusive<u64>,
     active_unix_ns: RangeInclusive<u64>,
+    last_position: u64,
 }
 
 fn covering(values: impl Iterator<Item = u64> + Clone) -> RangeInclusive<u64> {
     values.clone().min().unwrap_or(0)..=values.max().unwrap_or(0)
 }
 
-/// A block keeps only these of a seal's fields, and a part has no use for the skeleton: no later seal builds on a moved one.
+/// A block keeps only these of a seal's fields.
 fn seal_of(trace: TraceId, evidence: Evidence, spans: Vec<SpanGroup>) -> Seal {
-    let Evidence { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton: _ } =
-        evidence;
+    let Evidence { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton } = evidence;
     Seal {
         trace,
         attempt: <_>::default(),
@@ -113,7 +113,7 @@ fn seal_of(trace: TraceId, evidence: Evidence, spans: Vec<SpanGroup>) -> Seal {
         round: None,
         filing: <_>::default(),
         is_correction: false,
-        skeleton: Vec::new(),
+        skeleton,
     }
 }
 
@@ -200,7 +200,8 @@ impl PartWriter {
         let guide = encode(version, &guide);
         Guide::append_copy(&guide, &mut data);
         u32::try_from(data.len()).map_err(|_| PackError::Corrupt)?;
-        let outlines = cards.iter().flat_map(|card| &card.seals).map(|sealed| sealed.outline);
+        let seals = cards.iter().flat_map(|card| &card.seals);
+        let outlines = seals.clone().map(|sealed| sealed.outline);
         Ok(Built {
             data: data.into(),
             guide: guide.into(),
@@ -208,6 +209,7 @@ impl PartWriter {
             stored_unix_us,
             listed_unix_ns: covering(outlines.clone().map(|outline| outline.listed_unix_ns())),
             active_unix_ns: covering(outlines.flat_map(|outline| [outline.start_unix_ns, outline.last_unix_ns()])),
+            last_position: seals.map(|sealed| sealed.seal.position).max().unwrap_or(0),
         })
     }
 }
@@ -215,9 +217,19 @@ impl PartWriter {
 impl Built {
     /// Returns once the bucket is shown to have it.
     pub async fn upload(self, folder: &Folder, prefix: Prefix, number: u32) -> Result<Listing, Error> {
-        let Self { data, guide, class, stored_unix_us, listed_unix_ns, active_unix_ns } = self;
+        let Self { data, guide, class, stored_unix_us, listed_unix_ns, active_unix_ns, last_position } = self;
         let prefix = Prefix { class, ..prefix };
         let (data, guide) = tokio::try_join!(folder.bucket.put(prefix, data), folder.put(prefix, guide))?;
-        Ok(Listing { number, data, guide, class, stored_unix_us, listed_unix_ns, active_unix_ns, omitted: Vec::new() })
+        Ok(Listing {
+            number,
+            data,
+            guide,
+            class,
+            stored_unix_us,
+            listed_unix_ns,
+            active_unix_ns,
+            last_position,
+            omitted: Vec::new(),
+        })
     }
 }

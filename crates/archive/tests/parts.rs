@@ -17,8 +17,8 @@ mod corpus;
 mod workload;
 
 fn content(seal: &Seal) -> Content {
-    let Seal { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, .. } = seal.clone();
-    let skeleton = Vec::new();
+    let Seal { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton, .. } =
+        seal.clone();
     let evidence = Evidence { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton };
     Content { evidence: Some(evidence), spans: seal.spans.to_otlp() }
 }
@@ -46,7 +46,7 @@ async fn upload(folder: &Folder, seals: &[Seal]) -> Listing {
             chunks: Vec::new(),
             seal: writer.add_entry(seal.trace, content(seal)).unwrap().at(position),
         };
-        writer.add_card(Card { trace: seal.trace, seals: vec![sealed], refusal: None }, position, []);
+        writer.add_card(Card { trace: seal.trace, seals: vec![sealed], refusals: Vec::new() }, position, []);
     }
     writer.finish().unwrap().upload(folder, Prefix::at(1, 0), 1).await.unwrap()
 }

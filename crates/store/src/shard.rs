@@ -64,6 +64,11 @@ pub trait Catalog {
     fn get_since(&self, key: Key, _position: u64) -> Result<Option<Placed>, Self::Error> {
         self.get(key)
     }
+
+    /// The trace's seals in the bucket, on which its next builds. `None` if they cannot be read just now.
+    fn moved(&self, _trace: TraceId) -> Option<&[Revision]> {
+        Some(&[])
+    }
 }
 
 pub type MemoryCatalog = BTreeMap<Key, Placed>;
@@ -175,7 +180,19 @@ pub fn watched(
 
 /// The trace's seals alone.
 pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Result<History, C::Error> {
-    let (mut revisions, mut last_position) = (Vec::<Revision>::new(), 0);
+    let mut revisions = Vec::new();
+    let is_whole = add_later_seals(catalog, trace, horizon, &mut revisions)?;
+    Ok(if is_whole { History::Revisions(revisions) } else { History::Expired })
+}
+
+/// Adds the seals that follow these. Returns false if it stops at one that is behind the horizon.
+pub fn add_later_seals<C: Catalog>(
+    catalog: &C,
+    trace: TraceId,
+    horizon: Horizon,
+    revisions: &mut Vec<Revision>,
+) -> Result<bool, C::Error> {
+    let mut last_position = revisions.last().map_or(0, |last| last.seal.position);
     while let Some(seal) = catalog.get_since(Key::Revision(trace, revisions.len() as u32 + 1), last_position)? {
         // An ID that is stored again after it expired may still have later revisions from its former life.
         if std::mem::replace(&mut last_position, seal.stored.position) > seal.stored.position {
@@ -199,10 +216,10 @@ pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Res
                     lifetime: <_>::default(),
                 });
             }
-            _ => return Ok(History::Expired),
+            _ => return Ok(false),
         }
     }
-    Ok(History::Revisions(revisions))
+    Ok(true)
 }
 
 /// `None` unless the shard still has them all.
@@ -272,10 +289,16 @@ fn settled<C: Catalog>(catalog: &C, entry: &Entry, horizon: Horizon) -> Result<O
     let Part::Seal { base, chunks: count } = entry.part else {
         return Ok(catalog.get(Key::of(entry))?.filter(|chunk| chunk.is_kept(horizon)).map(|_| SealResult::Committed));
     };
-    let latest = match history(catalog, entry.trace, horizon)? {
-        History::Revisions(revisions) => revisions.len() as u32,
-        History::Expired | History::MaybeLost | History::Deleted(_) => 0,
-    };
+    let mut seals = history(catalog, entry.trace, horizon)?.revisions();
+    if seals.is_empty() {
+        // Its sealer then asks for the prior, which waits for the bucket and holds up no other trace.
+        let Some(moved) = catalog.moved(entry.trace) else { return Ok(Some(SealResult::Conflict)) };
+        if !moved.is_empty() {
+            seals = moved.into();
+            add_later_seals(catalog, entry.trace, horizon, &mut seals)?;
+        }
+    }
+    let latest = seals.len() as u32;
     if base != latest {
         let is_repeat = base < latest && catalog.get(Key::of(entry))?.is_some_and(|won| won.attempt == entry.attempt);
         return Ok(Some(if is_repeat { SealResult::Committed } else { SealResult::Conflict }));
@@ -300,6 +323,10 @@ impl<C: Catalog> Catalog for Ahead<'_, C> {
 
     fn get_since(&self, key: Key, position: u64) -> Result<Option<Placed>, C::Error> {
         self.written.get(&key).map_or_else(|| self.catalog.get_since(key, position), |placed| Ok(Some(*placed)))
+    }
+
+    fn moved(&self, trace: TraceId) -> Option<&[Revision]> {
+        self.catalog.moved(trace)
     }
 }
 

@@ -1,7 +1,9 @@
 //! Traces that have moved to the bucket.
 //!
-//! A trace moves whole. A later seal of its ID begins a *sequel*, which the log takes for a new trace. Each of these is one *stay*
-//! in the log. Readers number a sequel's revisions after the moved ones, and join their spans and evidence.
+//! A trace has one history. It moves whole, a later seal builds on its moved ones, and it then moves whole again.
+//!
+//! A shard that can read neither its shelf nor its old keys takes such a seal for a new trace, so that fresh ones go on. That
+//! begins a *sequel*, a second *stay*. Readers number its revisions after the moved ones, and join their spans and evidence.
 
 mod repack;
 mod sequel;
@@ -22,7 +24,7 @@ use crate::{Glance, Lifetime, Revision, Store, Stored, Unavailable};
 /// For one trace: all its revisions if it has a moved stay, and otherwise none.
 pub type Whole = Result<Vec<Revision>, Unavailable>;
 
-/// What the API needs of a store node that has a bucket. Its [`Store`] shows only the stays that are in the log.
+/// What the API needs of a store node that has a bucket. Its [`Store`] shows a trace only if its first seal is in the log.
 #[async_trait]
 pub trait MovedTraces: Send + Sync {
     /// From a replica that has applied this position, or with `None` from one that is known to be current.
@@ -31,7 +33,7 @@ pub trait MovedTraces: Send + Sync {
     /// A block of a part that passes [`backtrail_pack::is_intact`].
     async fn block(&self, shard: u32, part: u32, block: Extent) -> Result<Bytes, Unavailable>;
 
-    /// The local replica's, as of all that it had applied when this was called.
+    /// The local replica's, as of all that it had applied when this was called. It may be [unread](Shelf::unread).
     async fn shelf(&self, shard: u32) -> Result<Arc<Shelf>, Unavailable>;
 
     /// The local replica's.
@@ -51,12 +53,12 @@ impl Stored {
     }
 
     /// The number of the part that it has moved to.
-    pub(crate) fn part(self) -> Option<u32> {
+    pub fn part(self) -> Option<u32> {
         let Extent { offset, len } = self.location.note;
         (len == 0 && offset > 0).then_some(offset)
     }
 
-    pub(crate) async fn block(self, store: &dyn Store, shard: u32) -> Result<Bytes, Unavailable> {
+    pub async fn block(self, store: &dyn Store, shard: u32) -> Result<Bytes, Unavailable> {
         match self.part().zip(store.moved()) {
             Some((part, moved)) => moved.block(shard, part, self.location.block).await,
             None => store.read(shard, self.position, self.location.block).await,
@@ -111,8 +113,7 @@ pub(crate) async fn with_moved(
     }
     // A sequel begins only after its trace has moved, so a replica that has its seals knows of every earlier stay.
     let applied = found.iter().flatten().filter_map(|all| Some(all.last()?.seal.position)).max().unwrap_or(0);
-    let wholes = moved.wholes(shard, traces, Some(applied)).await;
-    let wholes = wholes.unwrap_or_else(|error| vec![Err(error); traces.len()]);
+    let wholes = unless_in_log(moved.wholes(shard, traces, Some(applied)).await, &found);
     let unconfirmed = |(found, mut whole): (Whole, Whole)| {
         whole.iter_mut().flatten().for_each(|revision| revision.is_unconfirmed = true);
         let known = Some(or_else(whole, found)?).filter(|all| !all.is_empty());
@@ -128,11 +129,18 @@ pub(crate) async fn current(
     traces: &[TraceId],
 ) -> Vec<Result<Vec<Revision>, Unavailable>> {
     let asking = async {
-        let found = store.current_revisions(shard, traces).await?.into_iter().map(Ok);
-        let Some(moved) = store.moved() else { return Ok(found.collect()) };
-        Ok(found.zip(moved.wholes(shard, traces, None).await?).map(|(found, whole)| or_else(whole, found)).collect())
+        let found = Vec::from_iter(store.current_revisions(shard, traces).await?.into_iter().map(Ok));
+        let Some(moved) = store.moved() else { return Ok(found) };
+        let wholes = unless_in_log(moved.wholes(shard, traces, None).await, &found);
+        Ok(found.into_iter().zip(wholes).map(|(found, whole)| or_else(whole, found)).collect())
     };
     asking.await.unwrap_or_else(|problem: Unavailable| vec![Err(problem); traces.len()])
+}
+
+/// If no replica says what has moved, that fails only the traces that the log lacks. The others begin in the log.
+fn unless_in_log(wholes: Result<Vec<Whole>, Unavailable>, found: &[Whole]) -> Vec<Whole> {
+    let is_in_log = |found: &Whole| found.as_ref().is_ok_and(|all| !all.is_empty());
+    wholes.unwrap_or_else(|error| found.iter().map(|it| is_in_log(it).then(Vec::new).ok_or(error.clone())).collect())
 }
 
 fn or_else(whole: Whole, in_log: Whole) -> Whole {
@@ -155,7 +163,8 @@ pub(crate) async fn glance(store: &dyn Store, traces: &[TraceId]) -> Vec<Option<
             glances[place] = match wholes.get(nth) {
                 Some(Ok(none)) if none.is_empty() => glances[place],
                 Some(Ok(whole)) => Some(Glance::of(whole)),
-                Some(Err(_)) | None => None,
+                Some(Err(_)) => None,
+                None => glances[place].filter(|in_log| in_log.revisions > 0),
             };
         }
     }

@@ -70,23 +70,25 @@ impl Api {
         version: Version,
         traces: &[(TraceId, Vec<Revision>)],
     ) -> Result<Vec<(PartWriter, Vec<TraceId>)>, (usize, Unavailable)> {
-        let (reader, mut writers) = (self.reader(), BTreeMap::<u8, (PartWriter, Vec<TraceId>)>::new());
+        let (reader, mut writers) = (self.reader(), BTreeMap::<_, (PartWriter, Vec<TraceId>)>::new());
         for (place, (trace, seals)) in traces.iter().enumerate() {
             let last = self.seal(&reader, *trace, seals).await.map_err(|problem| (place, problem))?;
             let class = class_after_rulings(&last.0, seals).unwrap_or(last.1.class);
             let new = || (PartWriter::new(version, Some(class)), Vec::new());
-            let (writer, mut held) = writers.remove(&(class as u8)).unwrap_or_else(new);
+            // A part expires with its newest trace, so one that moves again joins only those of its former part.
+            let key = (class as u8, seals[0].seal.part());
+            let (writer, mut held) = writers.remove(&key).unwrap_or_else(new);
             held.push(*trace);
             let writer =
                 self.write(&reader, writer, (*trace, seals), last).await.map_err(|problem| (place, problem))?;
-            writers.insert(class as u8, (writer, held));
+            writers.insert(key, (writer, held));
         }
         Ok(writers.into_values().collect())
     }
 
     /// One whose block is damaged on every replica.
     async fn lost_entry(&self, (trace, seals): &(TraceId, Vec<Revision>)) -> Option<Stored> {
-        for entry in Vec::from_iter(seals.iter().flat_map(Revision::entries)) {
+        for entry in Vec::from_iter(seals.iter().flat_map(Revision::entries).filter(|it| it.part().is_none())) {
             if self.store.is_lost(trace.shard(self.store.shards()), entry.position, entry.location.block).await {
                 return Some(entry);
             }
@@ -120,7 +122,7 @@ impl Api {
         let add = |mut writer: PartWriter, content| {
             blocking(move || writer.add_entry(trace, content).map(|loaded| (writer, loaded)))
         };
-        let (mut card, mut last) = (Card { trace, seals: Vec::new(), refusal: None }, Some(last));
+        let (mut card, mut last) = (Card { trace, seals: Vec::new(), refusals: Vec::new() }, Some(last));
         for (number, revision) in (1..).zip(seals) {
             let mut chunks = Vec::new();
             for &chunk in &revision.chunks {

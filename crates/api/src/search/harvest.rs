@@ -144,8 +144,14 @@ impl Api {
         if !traces.is_empty() {
             let histories = self.store.current_revisions(shard, &traces).await?;
             for ((number, mut outline), revisions) in numbers.into_iter().zip(histories) {
-                // A current replica lacks a revision only if it has expired.
-                let Some([earlier @ .., own]) = revisions.get(..number) else { continue };
+                // A current replica lacks a revision only if its trace's start has expired, or has moved to the bucket.
+                let Some([earlier @ .., own]) = revisions.get(..number) else {
+                    if self.store.moved().is_some() {
+                        harvest.insert(ANY_TERM);
+                        harvest.extremes.give_up();
+                    }
+                    continue;
+                };
                 outdated::rename(&mut outline, (&*self.store, &self.old_names), shard, revisions.get(..number)).await?;
                 outline_hashes(&outline).for_each(|hash| harvest.insert(hash));
                 entries.extend(own.chunks.iter().map(|&entry| (entry, false)));

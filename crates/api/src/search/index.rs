@@ -467,9 +467,9 @@ impl Lineage {
     }
 
     fn of(commit: &Commit, revision: u32, history: &[Revision]) -> Self {
-        // Otherwise the trace has expired, and may have been stored again.
+        // Otherwise the trace's start has moved to the bucket, or it has expired and may have been stored again.
         let Some(first) = history.first().filter(|first| first.seal.position <= commit.position) else {
-            return Self { oldest_position: 0, ..Self::of_lone_seal(commit) };
+            return Self { oldest_position: 0, entries: None, ..Self::of_lone_seal(commit) };
         };
         let revisions = history.get(..revision as usize);
         let entries = revisions.unwrap_or(history).iter().flat_map(Revision::entries);

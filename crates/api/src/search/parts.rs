@@ -1,6 +1,6 @@
 //! Scanning the parts that a shard has in the bucket, as its segments are scanned.
 //!
-//! Each stay of a trace is found, listed and counted by itself, since a sequel's row knows nothing of the moved stay.
+//! A trace that is revised after its move has rows in both, and the segments' stand for it.
 
 use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
@@ -55,8 +55,17 @@ impl Parts {
     /// Whether a segment's row is of a trace that a part now stands for, or any row is of one that was deleted.
     #[inline]
     pub fn replaces(&self, row: &Row) -> bool {
-        row.oldest_position <= self.shelf.manifest.through && self.shelf.name.is_some()
+        row.oldest_position <= self.shelf.manifest.through && self.shelf.name.is_some() && !self.is_continued_by(row)
             || self.marks.is_deleted(row.trace)
+    }
+
+    /// Whether a segment's row is of a seal that builds on moved ones, or may.
+    #[inline]
+    pub fn is_continued_by(&self, row: &Row) -> bool {
+        let shelf = &self.shelf;
+        row.oldest_position == 0
+            && row.position > shelf.manifest.through
+            && (shelf.unread.is_some() || shelf.holds_before(row.trace, row.position))
     }
 
     fn overlapping(&self, bounds: &Bounds) -> impl Iterator<Item = &Part> {
@@ -77,6 +86,12 @@ impl Parts {
         (conditions, needed): (&Hashes, usize),
         visitor: &mut impl Visitor,
     ) -> Result<(), Stopped> {
+        if let Some((reach, error)) = &self.shelf.unread
+            && reach.active_unix_ns >= *bounds.active_unix_ns.start()
+            && visitor.patience(reach.listed_unix_ns).is_some()
+        {
+            return Err(Stopped { newest_unix_ns: reach.listed_unix_ns, error: error.clone() });
+        }
         let (conditions, needed) = (&conditions[..conditions.len().min(MOST_CONDITIONS)], needed.min(MOST_CONDITIONS));
         let newest = |part: &Part| *part.listing.listed_unix_ns.end();
         let mut parts: Vec<_> = self.overlapping(bounds).collect();

@@ -191,7 +191,8 @@ impl View {
         let mut tallies = Tallies { range_unix_ns, maybe_lost: self.may_have_lost(bounds), ..Tallies::default() };
         let (mut superseded, mut held, mut unread) = (HashSet::default(), Vec::new(), Tallies::default());
         let mut count_latest = |row: Row, met: u32| {
-            if met & needed != needed || row.oldest_position <= self.horizon || self.parts.replaces(&row) {
+            let has_expired = row.oldest_position <= self.horizon && !self.parts.is_continued_by(&row);
+            if met & needed != needed || has_expired || self.parts.replaces(&row) {
                 return;
             }
             let admitted = self.admits(bounds, &row);
@@ -206,11 +207,13 @@ impl View {
                 unread.add(&row, &timeline);
             }
         };
+        let mut continued = HashSet::default();
         // Rows come latest commit first, so a revision is met before the one that it replaces.
         let mut count = |row: Row, met: u32| {
             if self.is_void(&row) {
                 return;
             }
+            continued.extend(self.parts.is_continued_by(&row).then_some(row.trace));
             let is_superseded =
                 if row.revision > 1 { !superseded.insert(row.trace) } else { superseded.remove(&row.trace) };
             if !is_superseded {
@@ -224,7 +227,12 @@ impl View {
         {
             skipper.scan(segment, &hashes, &mut count)?;
         }
-        let counting = &mut Counting(allowance.scan_until, count_latest);
+        let count_moved = |row: Row, met: u32| {
+            if !continued.contains(&row.trace) {
+                count_latest(row, met);
+            }
+        };
+        let counting = &mut Counting(allowance.scan_until, count_moved);
         let stopped = self.parts.scan((bounds, u64::MAX), (&hashes, conditions), counting).err();
         let unscanned = segments.map(|segment| *segment.table.times.end()).chain(stopped.map(|it| it.newest_unix_ns));
         tallies.searched_back_to_unix_ns = unscanned.max().map(|unix_ns| unix_ns.saturating_add(1));

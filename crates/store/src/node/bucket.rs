@@ -139,7 +139,7 @@ impl MovedTraces for Context {
     }
 
     async fn shelf(&self, shard: u32) -> Result<Arc<Shelf>, Unavailable> {
-        self.replica(shard)?.shelf(0).await
+        self.replica(shard)?.shelf_or_unread(0).await
     }
 
     fn marks(&self, shard: u32) -> Result<Arc<Marks>, Unavailable> {

@@ -36,7 +36,13 @@ impl Context {
         let replica = self.replica(shard)?;
         replica.barrier().await?;
         let ruled_through = replica.docket()?.last_position();
-        let histories: Vec<_> = replica.unmarked_histories(traces).await?.into_iter().map(History::revisions).collect();
+        let histories: Vec<_> =
+            replica.unmarked_histories(traces.clone()).await?.into_iter().map(History::revisions).collect();
+        // The log is asked first, so a trace that moves between the two questions is not missed.
+        let absent = traces.iter().zip(&histories).filter(|(_, all)| all.is_empty()).map(|(&trace, _)| trace);
+        let moved = replica.maybe_moved(absent).await?;
+        let read = async |trace| (trace, replica.moved_prior(trace, ruled_through).await.map_err(Unread::Unavailable));
+        let moved = HashMap::from_iter(join_all(moved.into_iter().map(read)).await);
         let seals = histories.iter().flat_map(|revisions| chain(revisions));
         let mut places: Vec<_> = seals.map(|seal| (seal.position, seal.location.block)).collect();
         places.sort_unstable_by_key(|(position, block)| (*position, block.offset));
@@ -55,15 +61,16 @@ impl Context {
             let decode = |block: Result<bytes::Bytes, Unread>| Entries::open(&block?).map_err(|_| Unread::Lost);
             let blocks: Blocks = blocks.into_iter().map(|(place, block)| (place, decode(block))).collect();
             let mut bytes = 0;
-            let answer = |revisions: &Vec<Revision>| {
+            let answer = |(trace, revisions): (&TraceId, &Vec<Revision>)| {
                 if bytes > AMPLE_BYTES {
                     return Err(Unread::Unavailable(unavailable("the answer is full")));
                 }
-                let prior = prior(revisions, &blocks, ruled_through, now_us)?;
+                let prior =
+                    moved.get(trace).cloned().unwrap_or_else(|| prior(revisions, &blocks, ruled_through, now_us))?;
                 bytes += prior.iter().flat_map(|prior| &prior.skeletons).map(|skeleton| skeleton.len()).sum::<usize>();
                 Ok(prior)
             };
-            histories.iter().map(answer).collect()
+            traces.iter().zip(&histories).map(answer).collect()
         };
         Ok(blocking(answer).await)
     }

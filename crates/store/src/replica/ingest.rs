@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::Replica;
+use super::bucket::WithMoved;
 use crate::agreement::{Agreement, micros};
 use crate::placement::{Body, max_body_age};
 use crate::raft::Note;
@@ -187,10 +188,14 @@ impl Replica {
             Ok((entries, admits))
         });
         let Ok(packs) = with_room.collect::<Result<Vec<_>, Unavailable>>() else { return Vec::new() };
+        let Ok(moved) = self.moved_seals(packs.iter().flat_map(|(entries, _)| entries)).await else {
+            return Vec::new();
+        };
         let decided = self.with_index(move |index, horizon| {
+            let catalog = WithMoved(index, &moved);
             packs
                 .into_iter()
-                .map(|(entries, admits)| Ok((decide(index, &entries, horizon, admits)?, entries)))
+                .map(|(entries, admits)| Ok((decide(&catalog, &entries, horizon, admits)?, entries)))
                 .collect()
         });
         decided.await.unwrap_or_default()

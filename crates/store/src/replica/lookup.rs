@@ -18,7 +18,7 @@ use crate::shard::{self, Catalog, History, Horizon, Key};
 pub(super) struct Lookup<'a> {
     replica: &'a Replica,
     pub index: &'a Index,
-    horizon: Horizon,
+    pub horizon: Horizon,
     pub marks: Arc<Marks>,
     /// See [`Replica::refoundings`].
     refoundings: Vec<u64>,
@@ -45,8 +45,9 @@ impl Lookup<'_> {
         Some(date)
     }
 
-    /// For the last seal of a trace that has moved. Any void entry that is still in the log may have been a sequel.
+    /// For the last seal of a trace that has moved. Any void entry that is still in the log may have been its next.
     pub fn note_losses_of_moved(&self, last: &mut Revision) {
+        last.is_unconfirmed = self.replica.lost.load(Relaxed) > last.seal.position.max(self.horizon.position);
         last.may_have_lost_next = Some(last.seal.position) < self.refoundings.last().copied()
             || !self.index.void_after(self.horizon.position).is_empty();
         last.earlier_loss_unix_us = self.loss_before(last);

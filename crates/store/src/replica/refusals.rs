@@ -14,14 +14,10 @@ use super::Replica;
 use crate::disk::index::Index;
 use crate::fleet::{Refusals, Row, Sifted, sift};
 use crate::raft::Note;
-use crate::shard::{self, Catalog, History, Horizon, Key};
+use crate::shard::{self, Catalog, Horizon, Key};
 
-/// The log calls a moved trace expired.
 fn is_stored(index: &Index, shelf: &Shelf, trace: TraceId, horizon: Horizon) -> io::Result<bool> {
-    Ok(match shard::history(index, trace, horizon)? {
-        History::Expired => shelf.may_hold(trace),
-        found => !found.revisions().is_empty(),
-    })
+    Ok(!shard::history(index, trace, horizon)?.revisions().is_empty() || shelf.may_hold(trace))
 }
 
 impl Replica {
@@ -41,10 +37,13 @@ impl Replica {
         let shelf = self.last_shelf();
         let looking = self.with_index(move |index, horizon| {
             let look_up =
-                |trace| Ok((trace, (is_stored(index, &shelf, trace, horizon)?, index.refusals(trace, horizon)?)));
+                |trace| Ok((is_stored(index, &shelf, trace, horizon)?, (trace, index.refusals(trace, horizon)?)));
             traces.into_iter().map(look_up).collect()
         });
-        let found: HashMap<_, _> = looking.await?;
+        let (are_stored, mut filed): (Vec<_>, Vec<_>) = looking.await?;
+        self.add_moved_filed(&mut filed).await?;
+        let found = filed.into_iter().zip(are_stored).map(|((trace, filed), is_stored)| (trace, (is_stored, filed)));
+        let found = HashMap::from_iter(found);
         let unstored = found.iter().filter(|(_, (was_stored, _))| !was_stored).map(|(trace, _)| *trace);
         let _claim = self.claim(unstored.collect()).await?;
         let shelf = self.last_shelf();
@@ -66,13 +65,12 @@ impl Replica {
 
     /// The refusals that these traces' first revisions overturn.
     pub async fn refusals_of(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Refusals, Unavailable> {
-        self.with_index(move |index, horizon| {
-            let mut all = Refusals::default();
-            for trace in traces {
-                all.merge(index.refusals(trace, horizon)?.unwrap_or_default().refusals());
-            }
-            Ok(all)
-        })
-        .await
+        let looking = self.with_index(move |index, horizon| {
+            traces.into_iter().map(|trace| Ok((trace, index.refusals(trace, horizon)?))).collect()
+        });
+        let (mut filed, mut all): (Vec<_>, _) = (looking.await?, Refusals::default());
+        self.add_moved_filed(&mut filed).await?;
+        filed.into_iter().filter_map(|(_, filed)| filed).for_each(|filed| all.merge(filed.refusals()));
+        Ok(all)
     }
 }

@@ -10,9 +10,10 @@ use backtrail_api::{Revision, Unavailable};
 use backtrail_archive::{Mark, Marks};
 use backtrail_model::TraceId;
 
+use crate::disk::index::Index;
 use crate::raft::Note;
 use crate::replica::Replica;
-use crate::shard::{self, Horizon};
+use crate::shard::{self, Catalog, Horizon, Key};
 
 impl Replica {
     pub fn marks(&self) -> Arc<Marks> {
@@ -60,9 +61,23 @@ impl Replica {
         self.with_index(move |index, horizon| {
             marks.with(Mark::Kept).try_fold(u64::MAX, |first, (trace, _)| {
                 let revisions = shard::history(index, trace, horizon)?.revisions();
-                Ok(revisions.iter().flat_map(Revision::entries).map(|entry| entry.position).fold(first, u64::min))
+                let oldest = revisions.iter().flat_map(Revision::entries).map(|entry| entry.position).min();
+                Ok(oldest.map_or_else(|| first_since_move(index, trace, horizon), Ok)?.min(first))
             })
         })
         .await
     }
+}
+
+/// The same for a trace that has moved. It goes by the index alone, since the log reaches its retention only if the bucket is away.
+fn first_since_move(index: &Index, trace: TraceId, horizon: Horizon) -> std::io::Result<u64> {
+    let mut first = u64::MAX;
+    for number in 2.. {
+        let Some(seal) = index.get(Key::Revision(trace, number))? else { break };
+        let chunks = (0..seal.chunks).filter_map(|chunk| index.get(Key::Chunk(trace, seal.attempt, chunk)).transpose());
+        for placed in chunks.chain([Ok(seal)]) {
+            first = Some(placed?.stored.position).filter(|&it| it > horizon.position).map_or(first, |it| it.min(first));
+        }
+    }
+    Ok(first)
 }

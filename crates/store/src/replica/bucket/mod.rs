@@ -2,7 +2,7 @@
 //!
 //! A [`Moved`] entry names the shard's manifest. From that entry on, the log shows no trace that has an entry at
 //! [`Moved::through`] or before, exactly as if it had expired, and the manifest's parts stand for those traces.
-//! So a write never asks the bucket, and a later seal of a moved trace begins a sequel.
+//! A [later seal](revising) of such a trace builds on its moved ones, and no other write asks the bucket.
 
 mod erasure;
 mod marks;
@@ -11,6 +11,7 @@ mod pace;
 mod publish;
 mod quiet;
 mod release;
+mod revising;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use backtrail_api::{Absence, Docket, Entered, Revision, Unavailable, Whole};
-use backtrail_archive::{Card, Error, Folder, Marks, Name, Shelf};
+use backtrail_archive::{Card, Error, Folder, Marks, Name, Reach, Shelf};
 use backtrail_model::TraceId;
 use backtrail_node::throttled;
 use backtrail_pack::Extent;
@@ -31,11 +32,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+pub(super) use self::revising::WithMoved;
 use super::Replica;
 use super::lookup::Lookup;
 use crate::beat::{self, BEAT};
 use crate::disk::log::Base;
-use crate::shard::{History, Horizon};
+use crate::fleet::Filed;
+use crate::shard::{self, History, Horizon};
 
 /// How long a question waits for this replica to catch up, before another is asked.
 const CATCH_UP: Duration = Duration::from_millis(400);
@@ -47,8 +50,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moved {
     pub manifest: Name,
-    /// The manifest's.
+    /// These two are the manifest's.
     pub through: u64,
+    pub reach: Reach,
     /// No later position up to `through` holds a body for another shard.
     pub last_body: u64,
     /// The position and date of each [refounding](Replica::refoundings) and each lost seal that a move has passed, for as long as
@@ -86,6 +90,9 @@ impl Moves {
 #[derive(Default)]
 pub struct Shelving {
     shelf: watch::Sender<Arc<Shelf>>,
+    /// Why the last try to bring it up to date failed. Nothing waits for it meanwhile.
+    failure: parking_lot::Mutex<Option<Error>>,
+    fetches: revising::Fetches,
     /// The replica has taken a horizon from its leader's status, which a move up to this position may explain.
     followed: AtomicU64,
     /// Of the packs since the replica opened.
@@ -169,7 +176,9 @@ impl Replica {
         loop {
             let is_outdated = |_: &_| self.last_move().map(|(_, it)| it.manifest) != self.shelving.shelf.borrow().name;
             applied.wait_for(is_outdated).await.ok();
-            if let Err(error) = self.stock(&folder).await {
+            let failure = self.stock(&folder).await.err();
+            self.shelving.failure.lock().clone_from(&failure);
+            if let Some(error) = failure {
                 throttled!(warn, shard = self.group, %error, "cannot read what the shard has in the bucket");
                 beat::next(BEAT).await;
             }
@@ -229,14 +238,30 @@ impl Replica {
 
     /// The shelf of the last move, once this replica has applied the position.
     pub async fn shelf(&self, applied: u64) -> Result<Arc<Shelf>, Unavailable> {
+        let shelf = self.shelf_or_unread(applied).await?;
+        let problem = |why| self.problem(format!("cannot read what its shard has moved to the bucket: {why}"));
+        shelf.unread.as_ref().map_or(Ok(shelf.clone()), |(_, why)| Err(problem(why)))
+    }
+
+    /// The same, but it gives an [unread](Shelf::unread) one if the objects cannot be had.
+    pub async fn shelf_or_unread(&self, applied: u64) -> Result<Arc<Shelf>, Unavailable> {
         let until = Instant::now() + CATCH_UP;
         let needed = self.last_move().map_or(0, |(position, _)| position).max(self.shelving.followed.load(Relaxed));
         timeout_at(until, self.wait_until_applied(needed.max(applied))).await.map_err(|_| self.problem("is behind"))?;
         let mut shelves = self.shelving.shelf.subscribe();
         let is_current = |shelf: &Arc<Shelf>| shelf.name == self.last_move().map(|(_, moved)| moved.manifest);
-        let shelf =
-            timeout_at(until, shelves.wait_for(is_current)).await.ok().and_then(Result::ok).map(|it| it.clone());
-        shelf.ok_or_else(|| self.problem("has yet to read from the bucket what its shard has moved there"))
+        let lacks_bucket = self.context.bucket.is_none().then(|| Error::Failed("the node has no --bucket".into()));
+        let failure = lacks_bucket.or_else(|| self.shelving.failure.lock().clone());
+        if failure.is_none() {
+            timeout_at(until, shelves.wait_for(is_current)).await.ok();
+        }
+        let (last, shelf) = (self.last_move(), self.last_shelf());
+        Ok(match last.filter(|(_, moved)| Some(moved.manifest) != shelf.name) {
+            Some((_, it)) => {
+                Shelf::unread((it.manifest, it.through), it.reach, failure.unwrap_or(Error::Silent)).into()
+            }
+            None => shelf,
+        })
     }
 
     pub async fn moved_block(&self, part: u32, block: Extent) -> Result<Result<Bytes, Unavailable>, Unavailable> {
@@ -247,18 +272,27 @@ impl Replica {
 
     /// As [`backtrail_api::MovedTraces::wholes`].
     pub async fn wholes(self: &Arc<Self>, traces: Vec<TraceId>, applied: u64) -> Result<Vec<Whole>, Unavailable> {
-        // The shelf must be that of the moment at which the log was read, or a stay could be in both or in neither.
-        let (shelf, known, histories) = loop {
+        loop {
             let (shelf, known) = (self.shelf(applied).await?, self.docket()?.last_position());
-            let histories = self.histories(traces.clone()).await?;
+            let wholes = self.wholes_on(shelf.clone(), traces.clone(), known).await?;
+            // The shelf must be that of the moment at which the log was read, or a seal could be in both or in neither.
             if Arc::ptr_eq(&shelf, &self.shelf(applied).await?) {
-                break (shelf, known, histories);
+                return Ok(wholes);
             }
-        };
+        }
+    }
+
+    async fn wholes_on(
+        self: &Arc<Self>,
+        shelf: Arc<Shelf>,
+        traces: Vec<TraceId>,
+        known: u64,
+    ) -> Result<Vec<Whole>, Unavailable> {
         let cards = cards(&shelf, &self.marks(), traces.clone(), false).await;
         if cards.iter().all(|cards| cards.as_ref().is_ok_and(Vec::is_empty)) {
             return Ok(vec![Ok(Vec::new()); traces.len()]);
         }
+        let histories = self.histories(traces.clone()).await?;
         self.look_up(move |lookup| {
             let whole = |((trace, cards), history)| match cards {
                 Ok(cards) => join(&lookup, &shelf, (trace, cards, history), known).map(Ok),
@@ -267,6 +301,24 @@ impl Replica {
             traces.into_iter().zip(cards).zip(histories).map(whole).collect()
         })
         .await
+    }
+
+    /// For each trace that the log has filed nothing for, what has moved. It fails only while waiting can help, so that an object
+    /// which is lost does not stop the ledger.
+    pub(super) async fn add_moved_filed(&self, all: &mut [(TraceId, Option<Filed>)]) -> Result<(), Unavailable> {
+        if self.last_move().is_none() {
+            return Ok(());
+        }
+        let (shelf, mut open) = (self.shelf_or_unread(0).await?, Vec::from_iter(all.iter_mut()));
+        open.retain(|(_, filed)| filed.is_none());
+        let cards = cards(&shelf, &Marks::default(), open.iter().map(|(trace, _)| *trace).collect(), true).await;
+        for ((_, filed), cards) in open.into_iter().zip(cards) {
+            *filed = match cards {
+                Err(Error::Missing(_) | Error::Damaged(_)) => None,
+                cards => filed_on(cards?),
+            };
+        }
+        Ok(())
     }
 
     /// Adds the refusals that have moved. Without its shelf, a replica cannot say why any trace is absent.
@@ -285,9 +337,10 @@ impl Replica {
         }
         let is_open = |absence: &Absence| matches!(absence, Absence::Unknown | Absence::MaybeLost);
         let open = traces.iter().zip(&*absences).filter(|(_, absence)| is_open(absence)).map(|(&trace, _)| trace);
-        let cards = cards(&shelf, &self.marks(), open.collect(), true).await;
-        for (absence, cards) in absences.iter_mut().filter(|absence| is_open(absence)).zip(cards) {
-            if let Some(refusal) = cards?.pop().and_then(|(_, card)| card.refusal) {
+        let open = Vec::from_iter(open);
+        let cards = open.iter().zip(cards(&shelf, &self.marks(), open.clone(), true).await);
+        for (absence, (&trace, cards)) in absences.iter_mut().filter(|absence| is_open(absence)).zip(cards) {
+            if let Some(refusal) = filed_on(cards?).and_then(|filed| filed.refusals().highest(trace)) {
                 *absence = Absence::Refused(refusal);
             }
         }
@@ -323,6 +376,16 @@ async fn cards(
     stream::iter(traces).map(read).buffered(CARDS_AT_ONCE).collect().await
 }
 
+/// The last of a trace's cards of refusals includes the earlier ones.
+fn filed_on(mut cards: Vec<(u32, Card)>) -> Option<Filed> {
+    postcard::from_bytes(&cards.pop()?.1.refusals).ok()
+}
+
+/// The seals on each of a trace's cards.
+fn stays_on(shelf: &Shelf, cards: Vec<(u32, Card)>) -> Vec<Vec<Revision>> {
+    cards.into_iter().filter_map(|(part, card)| Some(Revision::of_card(&shelf.part(part)?.listing, card))).collect()
+}
+
 /// All of a trace's stays with their rulings, or nothing if none has moved. `known` is as for [`Docket::rule`].
 fn join(
     lookup: &Lookup,
@@ -330,14 +393,11 @@ fn join(
     (trace, cards, in_log): (TraceId, Vec<(u32, Card)>, History),
     known: u64,
 ) -> io::Result<Vec<Revision>> {
-    let stay = |(part, card)| Some(Revision::of_card(&shelf.part(part)?.listing, card));
-    let mut stays = Vec::from_iter(cards.into_iter().filter_map(stay));
-    let Some(last_moved) = stays.last_mut().and_then(|stay| stay.last_mut()) else { return Ok(Vec::new()) };
-    let (index, is_maybe_lost) = (lookup.index, in_log == History::MaybeLost);
-    let in_log = in_log.revisions();
+    let (index, in_log, mut stays) = (lookup.index, in_log.revisions(), stays_on(shelf, cards));
+    let Some(last_stay) = stays.last_mut() else { return Ok(Vec::new()) };
     if in_log.is_empty() {
-        last_moved.is_unconfirmed = is_maybe_lost;
-        lookup.note_losses_of_moved(last_moved);
+        shard::add_later_seals(index, trace, lookup.horizon, last_stay)?;
+        last_stay.last_mut().into_iter().for_each(|last| lookup.note_losses_of_moved(last));
     }
     stays.push(in_log.into_iter().map(|revision| Revision { rulings: Vec::new(), ..revision }).collect());
     stays.iter_mut().skip(1).filter_map(|stay| stay.first_mut()).for_each(|first| first.begins_sequel = true);

@@ -24,7 +24,7 @@ use futures::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
 use tokio::time::timeout;
 
-use super::Moved;
+use super::{CARDS_AT_ONCE, Moved, cards, stays_on};
 use crate::agreement::micros;
 use crate::blocking;
 use crate::raft::{Command, Note, node_id};
@@ -43,8 +43,9 @@ const CLAIMS_A_MOVE: usize = 3;
 struct Survey {
     /// The last position that it covers.
     through: u64,
-    /// Those with a seal or a chunk, and those with a seal.
-    written: BTreeSet<TraceId>,
+    /// Those with a seal or a chunk, each with the position of its last seal. A chunk's may be anywhere after it, and counts as last.
+    written: BTreeMap<TraceId, u64>,
+    /// Those with a seal.
     sealed: BTreeSet<TraceId>,
     /// Each with the date of its refusal.
     refused: BTreeMap<TraceId, u64>,
@@ -60,8 +61,10 @@ impl Survey {
                 let entries = Directory::parse(&command.pack).map_err(std::io::Error::other)?.entries;
                 self.bytes += entries.last().map_or(0, |last| last.location.block.range().end);
                 for entry in places.iter().filter_map(|&place| entries.get(place as usize)) {
-                    self.written.insert(entry.trace);
-                    self.sealed.extend(matches!(entry.part, Part::Seal { .. }).then_some(entry.trace));
+                    let (is_seal, last) =
+                        (matches!(entry.part, Part::Seal { .. }), self.written.entry(entry.trace).or_default());
+                    *last = if is_seal { position.max(*last) } else { u64::MAX };
+                    self.sealed.extend(is_seal.then_some(entry.trace));
                 }
             }
             Note::Refusals(filed) => self.refused.extend(filed.into_keys().map(|trace| (trace, command.unix_us))),
@@ -89,7 +92,11 @@ struct Move<'a> {
     manifest: Manifest,
     /// The traces that have an entry in the range.
     traces: BTreeSet<TraceId>,
-    /// The number of the part that holds each one so far.
+    /// Of those, the ones that may have been revised since an earlier move, each with its seals in the bucket.
+    revisited: BTreeMap<TraceId, Vec<Revision>>,
+    /// The number of the earlier part that still stands for each of those.
+    former: BTreeMap<TraceId, u32>,
+    /// The number of the new part that holds each trace so far.
     parts: BTreeMap<TraceId, u32>,
     /// The first position that has not been searched for later seals of those traces.
     unseen: u64,
@@ -118,7 +125,7 @@ impl Replica {
         let kept = self.kept_in(&expired);
         manifest.expire(&expiry, |number| kept.contains_key(&number));
         let prefix = Prefix::at(self.owner()?, agreement.unix_us);
-        self.trim_to_kept(folder, (&shelf, &mut manifest), &kept, prefix).await;
+        let trimmed = self.trim_to_kept(folder, (&shelf, &mut manifest), &kept, prefix).await;
         let mut refoundings = self.moved_refoundings();
         refoundings.retain(|_, unix_us| *unix_us >= agreement.expired_before_us);
         let after = manifest.through.max(self.horizon().position);
@@ -133,7 +140,7 @@ impl Replica {
         let mut due = blocking(find_due).await.filter(|_| self.has_served_for(settings.quiet) || !self.can_wait());
         let unseen = self.applied().next_index();
         let mut survey = self.survey(after + 1..due.unwrap_or(after) + 1, Survey::is_full).await?;
-        let restless = self.first_restless(survey.written.clone(), settings.quiet).await?;
+        let restless = self.first_restless(survey.written.keys().copied().collect(), settings.quiet).await?;
         if let Some((position, _)) = restless {
             let replica = self.clone();
             due = blocking(move || replica.log.first_date(after + 1..position)).await.map(|_| position - 1);
@@ -154,7 +161,11 @@ impl Replica {
         for position in self.refoundings().into_iter().chain(void.clone()).filter(|it| passed.contains(it)) {
             refoundings.entry(position).or_insert(self.date_after(position).await.unwrap_or(now_us));
         }
-        let (traces, outdated, parts) = (survey.written.clone(), survey.written, BTreeMap::new());
+        let revisited = self.revisited(&shelf, &survey).await?;
+        let number = |seals: &[Revision]| seals[0].seal.part().map(|it| trimmed.get(&it).copied().unwrap_or(it));
+        let former = BTreeMap::from_iter(revisited.iter().filter_map(|(&trace, seals)| Some((trace, number(seals)?))));
+        let traces = BTreeSet::from_iter(survey.written.into_keys());
+        let (outdated, parts) = (traces.clone(), BTreeMap::new());
         let mut it = Move {
             replica: self,
             folder,
@@ -162,6 +173,8 @@ impl Replica {
             version,
             manifest,
             traces,
+            revisited,
+            former,
             parts,
             unseen,
             outdated,
@@ -201,12 +214,25 @@ impl Replica {
                 return Err(self.problem("has lost some of the traces that it was moving, or they have expired"));
             }
             let last_body = before.map_or(0, |(_, moved)| moved.last_body).max(survey.last_body);
-            let note = Note::Moved(Moved { manifest, through: it.manifest.through, last_body, refoundings });
+            let (through, reach) = (it.manifest.through, it.manifest.reach());
+            let note = Note::Moved(Moved { manifest, through, reach, last_body, refoundings });
             self.propose_as(leader, self.command_at(&note, Bytes::new(), 0)?).await?;
             self.context.bucket.iter().for_each(|bucket| bucket.moved_traces.inc_by(it.parts.len() as u64));
             return Ok(());
         }
         Err(self.problem("has old traces that are revised faster than the bucket takes them"))
+    }
+
+    /// See [`Move::revisited`].
+    async fn revisited(&self, shelf: &Shelf, survey: &Survey) -> Result<BTreeMap<TraceId, Vec<Revision>>, Unavailable> {
+        let later = survey.written.iter().filter(|&(&trace, &position)| shelf.holds_before(trace, position));
+        let (marks, mut revisited) = (self.marks(), BTreeMap::new());
+        for traces in Vec::from_iter(later.map(|(&trace, _)| trace)).chunks(CARDS_AT_ONCE) {
+            for (&trace, cards) in traces.iter().zip(cards(shelf, &marks, traces.into(), false).await) {
+                revisited.extend(stays_on(shelf, cards?).pop().map(|seals| (trace, seals)));
+            }
+        }
+        Ok(revisited)
     }
 
     async fn date_after(self: &Arc<Self>, position: u64) -> Option<u64> {
@@ -222,13 +248,16 @@ impl Replica {
     }
 
     /// Replaces each of these expired parts with one that has only its kept traces. One that cannot be read stays whole.
+    ///
+    /// Returns each new part's number by the old one's.
     async fn trim_to_kept(
         &self,
         folder: &Folder,
         (shelf, manifest): (&Shelf, &mut Manifest),
         kept: &BTreeMap<u32, Vec<TraceId>>,
         prefix: Prefix,
-    ) {
+    ) -> BTreeMap<u32, u32> {
+        let mut trimmed = BTreeMap::new();
         let parts = kept.iter().filter_map(|(&number, traces)| Some((shelf.part(number)?, traces)));
         for (part, traces) in Vec::from_iter(parts.filter(|(part, traces)| part.traces() > traces.len())) {
             let trim = async {
@@ -239,6 +268,7 @@ impl Replica {
             match trim.await {
                 Ok(listing) => {
                     manifest.parts.retain(|it| it.number != part.listing.number);
+                    trimmed.insert(part.listing.number, listing.number);
                     manifest.parts_made = listing.number;
                     manifest.parts.push(listing);
                 }
@@ -247,6 +277,7 @@ impl Replica {
                 }
             }
         }
+        trimmed
     }
 
     fn api(&self) -> Result<Api, Unavailable> {
@@ -312,8 +343,8 @@ impl Move<'_> {
         let mut writer = PartWriter::new(self.version, None);
         let build = self.replica.with_index(move |index, horizon| {
             for (trace, unix_us) in refused {
-                let refusal = index.refusals(trace, horizon)?.and_then(|filed| filed.refusals().highest(trace));
-                writer.add_card(Card { trace, seals: Vec::new(), refusal }, unix_us, []);
+                let refusals = crate::encode(&index.refusals(trace, horizon)?.unwrap_or_default());
+                writer.add_card(Card { trace, seals: Vec::new(), refusals }, unix_us, []);
             }
             Ok(writer.finish())
         });
@@ -334,10 +365,20 @@ impl Move<'_> {
     }
 
     async fn upload_outdated(&mut self) -> Result<(), Unavailable> {
-        let (traces, through) = (self.outdated.clone(), self.manifest.through);
-        let oldest = |seals: &[Revision]| seals.iter().flat_map(Revision::entries).map(|entry| entry.position).min();
+        let (traces, through, mut revisited) = (self.outdated.clone(), self.manifest.through, self.revisited.clone());
+        let oldest = |seals: &[Revision]| {
+            seals.iter().flat_map(Revision::entries).filter(|it| it.part().is_none()).map(|it| it.position).min()
+        };
         let looking = self.replica.with_index(move |index, horizon| {
-            let seals = |trace| Ok((trace, shard::ruled_history(index, &index.docket, trace, horizon)??.revisions()));
+            let seals = |trace| {
+                let (known, mut seals) =
+                    (index.docket.last_position(), shard::history(index, trace, horizon)?.revisions());
+                if let Some(moved) = revisited.remove(&trace).filter(|_| seals.is_empty()) {
+                    seals = moved;
+                    shard::add_later_seals(index, trace, horizon, &mut seals)?;
+                }
+                index.docket.rule(trace, &mut seals, known).map(|()| (trace, seals))
+            };
             let marks = index.marks.read().clone();
             let traces = traces.into_iter().filter(|&trace| !marks.is_deleted(trace));
             let mut all: Vec<_> = traces.map(seals).collect::<std::io::Result<_>>()?;
@@ -348,8 +389,13 @@ impl Move<'_> {
         });
         let all = looking.await?;
         self.oldest = all.iter().filter_map(|(_, seals)| oldest(seals)).fold(self.oldest, u64::min);
+        let again = Vec::from_iter(all.iter().filter(|(_, seals)| seals[0].seal.part().is_some()).map(|it| it.0));
         let Repacked { parts, lost } = self.replica.api()?.repack(self.version, all).await?;
         self.upload(parts).await?;
+        for trace in again {
+            let number = self.former.remove(&trace);
+            self.omit(trace, number);
+        }
         self.lost.extend(lost);
         self.outdated.clear();
         Ok(())
@@ -360,14 +406,18 @@ impl Move<'_> {
         Ok(self.folder.put(self.prefix, backtrail_archive::encode(self.version, &self.manifest).into()).await?)
     }
 
+    fn omit(&mut self, trace: TraceId, part: Option<u32>) {
+        let listing = self.manifest.parts.iter_mut().rfind(|listing| Some(listing.number) == part);
+        listing.into_iter().for_each(|listing| listing.omitted.push(trace));
+    }
+
     /// Takes the traces that have been sealed since the last look out of their parts.
     async fn look_again(&mut self) -> Result<(), Unavailable> {
         let end = self.replica.applied().next_index();
         let sealed = self.replica.survey(self.unseen..end, |_| false).await?.sealed;
-        for &trace in sealed.intersection(&self.traces) {
+        for trace in Vec::from_iter(sealed.intersection(&self.traces).copied()) {
             let number = self.parts.remove(&trace);
-            let part = self.manifest.parts.iter_mut().rfind(|part| Some(part.number) == number);
-            part.into_iter().for_each(|part| part.omitted.push(trace));
+            self.omit(trace, number);
             self.outdated.insert(trace);
             self.revised.insert(trace);
         }

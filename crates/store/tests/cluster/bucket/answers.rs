@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use backtrail_model::{Chunk, Class, Doubt, Gap, GapReason, Seal, TraceId};
-use backtrail_wire::store::{SealResult, StoreRequest};
+use backtrail_model::{Chunk, Class, Doubt, Seal, TraceId};
+use backtrail_wire::store::StoreRequest;
 use serde_json::Value;
 
 use super::objects::Fault;
@@ -31,13 +31,9 @@ impl Rig {
         traces
     }
 
-    async fn revision(&self, trace: TraceId, revision: &str) -> Value {
+    pub(super) async fn revision(&self, trace: TraceId, revision: &str) -> Value {
         self.cluster.answer(0, &format!("/api/v1/traces/{trace}?revision={revision}")).await.1
     }
-}
-
-fn gap_hosts(trace: &Value) -> String {
-    trace["gaps"].as_array().unwrap().iter().map(|gap| gap["host"].as_str().unwrap()).collect()
 }
 
 #[tokio::test]
@@ -67,47 +63,6 @@ async fn every_answer_is_the_same_before_during_and_after_a_move_and_on_a_rebuil
         rig.cluster.settle().await;
     }
     rig.check(&traces, &before).await;
-}
-
-#[tokio::test]
-async fn a_sequel_and_a_late_ruling_follow_the_moved_revisions_and_keep_their_numbers() {
-    let mut rig = Rig::start(1, 1).await;
-    let gap =
-        Gap { host: Some("a".into()), reason: GapReason::Crashed, cause: None, detail: "".into(), parent_span: 0 };
-    let (first, complete) = (Seal { gaps: vec![gap], ..rig.seal(Class::Slow) }, rig.store(1).await[0]);
-    let trace = rig.commit(first).await;
-    rig.move_all(2).await;
-
-    doubt(&mut rig.writer, 1, "b", Doubt::Evicted).await;
-    assert_eq!(rig.found(0, "verdict=unverified").await, [complete]);
-    assert!(!rig.has_prior(trace).await);
-    let sequel = Seal { trace, ..rig.seal(Class::Error) };
-    assert_eq!(rig.writer.commit(Seal { base: 1, ..sequel.clone() }).await, SealResult::Conflict);
-    rig.commit(sequel).await;
-
-    let check = async |rig: &Rig| {
-        for (number, spans, gaps) in [("1", &["2"][..], "a"), ("2", &["2"], "ab"), ("3", &["2", "4"], "ab")] {
-            assert_eq!(rig.cluster.read(0, trace, number).await.unwrap(), spans);
-            let body = rig.revision(trace, number).await;
-            assert_eq!(
-                (gap_hosts(&body), &body["latest_revision"], &body["span_count"]),
-                (gaps.into(), &3.into(), &spans.len().into())
-            );
-        }
-        assert_eq!(rig.revision(trace, "latest").await["class"], "error");
-        assert_eq!(rig.status(0, &[trace, complete]).await, [3, 0, 2, 0]);
-        for order in [2, 4] {
-            assert_eq!(rig.found(0, &format!("attribute=order={order}")).await, [trace]);
-        }
-    };
-    check(&rig).await;
-    rig.move_all(1).await;
-    rig.until_off_the_disks().await;
-    std::fs::remove_dir_all(rig.cluster.data(0).join("bucket")).unwrap();
-    rig.cluster.crash(0).await;
-    std::fs::remove_dir_all(rig.cluster.data(0).join("group-0/index")).unwrap();
-    rig.cluster.run(0);
-    check(&rig).await;
 }
 
 #[tokio::test]
@@ -190,6 +145,6 @@ async fn a_trace_moves_only_once_it_has_been_quiet_while_its_shard_could_take_a_
     }
     assert!(restarted.elapsed() >= QUIET);
     revise(&mut rig).await;
-    assert_eq!((rig.moved().await, rig.has_prior(traces[0]).await), (1, false));
+    assert_eq!(rig.moved().await, 1);
     until("the others move too", async || rig.moved().await == 3).await;
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use backtrail_archive::Location;
 use backtrail_model::{Class, Seal, TraceId};
+use backtrail_wire::store::SealResult;
 
 use super::objects::Fault;
 use super::{HOUR_S, Rig};
@@ -42,7 +43,7 @@ impl Rig {
 async fn a_leader_dies_at_each_step_of_a_move() {
     let mut rig = Rig::start(3, 1).await;
     for step in 0..REQUESTS_A_MOVE + 2 {
-        let traces = rig.store(2).await;
+        rig.store(2).await;
         rig.cluster.settle().await;
         let leader = rig.cluster.leader().await;
         let moved = async |rig: &Rig, node| rig.cluster.metric(node, "moved_traces_total").await;
@@ -67,9 +68,8 @@ async fn a_leader_dies_at_each_step_of_a_move() {
         rig.check_stored().await;
         rig.cluster.run(leader);
         rig.cluster.settle().await;
-        for trace in traces {
-            until("the move is finished", async || !rig.has_prior(trace).await).await;
-        }
+        let age_s = async |node| rig.cluster.series(node, "bucket_age_seconds").await.unwrap_or(u64::MAX);
+        until("the move is finished", async || age_s(rig.cluster.leader().await).await < HOUR_S as u64).await;
     }
     rig.until_off_the_disks().await;
     rig.check_stored().await;
@@ -107,10 +107,11 @@ async fn an_absent_or_silent_bucket_stops_no_fresh_trace_and_denies_no_old_one()
         rig.skip(2 * HOUR_S);
         rig.restart_all().await;
         let fresh = rig.store(1).await[0];
-        let sequel = Seal { trace: moved[3], ..rig.seal(Class::Error) };
-        if fault == Fault::Absent {
-            rig.commit(sequel).await;
+        for base in [0, 1] {
+            let later = Seal { trace: moved[3], base, ..rig.seal(Class::Error) };
+            assert_eq!(rig.writer.commit(later).await, SealResult::Conflict, "it waits for its prior");
         }
+        assert!(rig.prior(fresh).await.is_some() && rig.prior(1.into()).await.is_none());
         for node in 0..3 {
             for trace in [overdue, fresh] {
                 assert_eq!(rig.cluster.read(node, trace, "latest").await, Ok(vec![rig.writer.stored[&trace].clone()]));
@@ -118,7 +119,7 @@ async fn an_absent_or_silent_bucket_stops_no_fresh_trace_and_denies_no_old_one()
             assert_eq!(rig.cluster.read(node, 1.into(), "1").await, Err((404, "unknown".into())));
         }
         rig.check_unavailable(0, &moved).await;
-        assert_eq!(rig.cluster.try_read(1, moved[3]).await.unwrap_err().0, 503, "a sequel is not revision 1");
+        assert_eq!(rig.cluster.try_read(1, moved[3]).await.unwrap_err().0, 503);
         assert_eq!(rig.cluster.status(2, &[moved[0], fresh]).await, [CANNOT_KNOW, [1, 1]].concat());
         let order = &rig.writer.stored[&fresh];
         assert_eq!(rig.found(0, &format!("start=15m&attribute=order={order}")).await, [fresh]);
@@ -128,7 +129,7 @@ async fn an_absent_or_silent_bucket_stops_no_fresh_trace_and_denies_no_old_one()
         assert_eq!(rig.moved().await, 0);
     }
     rig.objects.set(Fault::None);
-    until("the backlog moves", async || rig.moved().await == 4).await;
+    until("the backlog moves", async || rig.moved().await == 3).await;
     rig.cluster.check(&[0, 1, 2], &rig.writer.stored).await;
 }
 
@@ -147,11 +148,11 @@ async fn a_slow_bucket_is_waited_for_and_a_read_takes_two_requests() {
 #[tokio::test]
 async fn nothing_leaves_the_log_for_a_bucket_that_does_not_keep_it() {
     let mut rig = Rig::start(1, 1).await;
-    let traces = rig.store(3).await;
+    rig.store(3).await;
     rig.objects.set(Fault::Forgetful);
     rig.skip(2 * HOUR_S);
     rig.objects.until_asked(2 * REQUESTS_A_MOVE).await;
-    assert!(rig.moved().await == 0 && rig.has_prior(traces[0]).await);
+    assert_eq!(rig.moved().await, 0);
     rig.objects.set(Fault::None);
     rig.until_off_the_disks().await;
     rig.check_stored().await;
@@ -180,6 +181,44 @@ async fn each_damaged_or_missing_object_gives_503_until_it_is_back() {
         rig.objects.replace(&path, Some(content)).await;
         rig.check(&traces, &before).await;
     }
+}
+
+#[tokio::test]
+async fn a_lost_manifest_or_guide_stops_no_fresh_trace() {
+    let mut rig = Rig::start(1, 1).await;
+    let moved = rig.store(2).await;
+    crate::rulings::doubt(&mut rig.writer, 1, "a", backtrail_model::Doubt::Crashed).await;
+    rig.move_all(2).await;
+    rig.until_off_the_disks().await;
+    let (mut fresh, mut lost) = (Vec::new(), rig.objects.all().await);
+    lost.retain(|(_, content)| !content.ends_with(b"BT-PART1"));
+    assert_eq!(lost.len(), 3, "the guide, the decrees and the manifest");
+    rig.writer.is_counted = true;
+    for (path, content) in lost {
+        rig.cluster.crash(0).await;
+        std::fs::remove_dir_all(rig.cluster.data(0).join("bucket")).ok();
+        rig.objects.replace(&path, None).await;
+        rig.cluster.run(0);
+        rig.cluster.settle().await;
+
+        let trace = rig.store(1).await[0];
+        let later = Seal { trace, ..rig.seal(Class::Error) };
+        rig.revise(later).await;
+        fresh.insert(0, trace);
+        assert_eq!(rig.cluster.read(0, trace, "1").await, Ok(vec![rig.writer.stored[&trace].clone()]));
+        assert_eq!(rig.cluster.read(0, trace, "latest").await.unwrap().len(), 2);
+        assert_eq!(rig.status(0, &[trace]).await, [2, 1]);
+        assert_eq!(rig.found(0, "start=15m").await, fresh);
+        assert_eq!(rig.cluster.answer(0, "/api/v1/kinds?start=15m").await.1["total"], fresh.len());
+        let counted = async || rig.cluster.answer(0, "/api/v1/ledger").await.1["error"]["stored"] == fresh.len();
+        until("the ledger has it", counted).await;
+
+        rig.check_unavailable(0, &moved).await;
+        let again = Seal { trace: moved[0], ..rig.seal(Class::Error) };
+        assert_eq!(rig.writer.commit(again).await, SealResult::Conflict);
+        rig.objects.replace(&path, Some(content)).await;
+    }
+    rig.cluster.check(&[0], &rig.writer.stored).await;
 }
 
 #[tokio::test]
@@ -223,8 +262,8 @@ async fn a_body_stays_until_its_heads_shard_has_moved() {
     rig.objects.set(Fault::OnlyFor(xxhash_rust::xxh3::xxh3_64(format!("{cluster}/{shard}").as_bytes())));
     rig.restart_all().await;
     rig.skip(2 * HOUR_S);
-    let own = *rig.writer.stored.keys().find(|trace| trace.shard(4) == shard).unwrap();
-    until("the bodies' shard has moved", async || !rig.has_prior(own).await).await;
+    let own = rig.writer.stored.keys().filter(|trace| trace.shard(4) == shard).count() as u64;
+    until("the bodies' shard has moved", async || rig.moved().await == own.max(1)).await;
     // A body that was going to be deleted would be by now: its grace is 22 s.
     tokio::time::sleep(Duration::from_secs(26)).await;
     let mut unmoved = rig.writer.stored.clone();
@@ -239,7 +278,7 @@ async fn a_body_stays_until_its_heads_shard_has_moved() {
 #[tokio::test]
 async fn nothing_moves_to_a_bucket_that_only_the_leader_has() {
     let mut rig = Rig::start(3, 1).await;
-    let (traces, leader) = (rig.store(2).await, rig.cluster.leader().await);
+    let (_, leader) = (rig.store(2).await, rig.cluster.leader().await);
     let give_followers = async |rig: &mut Rig, bucket: Option<Location>| {
         for node in (0..3).filter(|&node| node != leader) {
             rig.cluster.stop(node).await;
@@ -251,10 +290,10 @@ async fn nothing_moves_to_a_bucket_that_only_the_leader_has() {
     give_followers(&mut rig, None).await;
     rig.skip(2 * HOUR_S);
     rig.objects.until_asked(2 * REQUESTS_A_MOVE + 1).await;
-    assert!(rig.moved().await == 0 && rig.has_prior(traces[0]).await);
+    assert_eq!(rig.moved().await, 0);
     let shared = rig.objects.shared();
     give_followers(&mut rig, Some(shared)).await;
-    until("they have moved", async || !rig.has_prior(traces[0]).await).await;
+    until("they have moved", async || rig.moved().await == 2).await;
     rig.check_stored().await;
 }
 
@@ -322,7 +361,7 @@ async fn a_trace_that_no_replica_can_read_holds_up_no_other_and_is_never_called_
 }
 
 #[tokio::test]
-async fn traces_that_move_while_the_backend_is_down_are_forwarded_with_their_sequels() {
+async fn traces_that_move_while_the_backend_is_down_are_forwarded_with_their_later_seals() {
     let (is_up, taken) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::new(Vec::new())));
     let take = {
         let (is_up, taken) = (is_up.clone(), taken.clone());
@@ -338,16 +377,20 @@ async fn traces_that_move_while_the_backend_is_down_are_forwarded_with_their_seq
     rig.cluster.stores[0].config.api.forwarding.forward_to = Some(url.parse().unwrap());
     rig.restart_all().await;
     let trace = TraceId::from(7);
-    for order in ["first-stay", "second-stay"] {
-        let seal = Seal { trace, spans: super::span(1, "cart", order, 1), ..rig.seal(Class::Error) };
-        rig.commit(seal).await;
-        rig.move_all(1).await;
-    }
+    let [first, second] = [(1, "first-stay"), (2, "second-stay")].map(|(id, order)| Seal {
+        trace,
+        spans: super::span(id, "cart", order, 1),
+        ..rig.seal(Class::Error)
+    });
+    rig.commit(first).await;
+    rig.move_all(1).await;
+    rig.revise(second).await;
+    rig.move_all(1).await;
     // The forwarder loses what it had read.
     rig.restart_all().await;
     is_up.store(true, Relaxed);
     let times = |order: &str| taken.lock().unwrap().windows(order.len()).filter(|it| *it == order.as_bytes()).count();
-    until("the sequel is forwarded", async || times("second-stay") > 0).await;
+    until("the later seal is forwarded", async || times("second-stay") > 0).await;
     assert_eq!(["first-stay", "second-stay"].map(times), [1, 1]);
     rig.until_off_the_disks().await;
 }
@@ -360,7 +403,7 @@ async fn nothing_is_written_in_place_of_a_folder_that_is_not_mounted() {
     let (deleted, secret) = rig.leak(None).await;
     rig.store(2).await;
     rig.move_all(3).await;
-    let due = rig.store(2).await;
+    rig.store(2).await;
     rig.cluster.crash(0).await;
     std::fs::rename(&folder, &away).unwrap();
     rig.cluster.run(0);
@@ -371,7 +414,7 @@ async fn nothing_is_written_in_place_of_a_folder_that_is_not_mounted() {
     until("it is overdue", async || overdue(&rig).await > Some(HOUR_S as u64)).await;
     // Each of the leader's loops has had several tries by then.
     tokio::time::sleep(Duration::from_secs(3)).await;
-    assert!(!folder.exists() && rig.has_prior(due[0]).await);
+    assert!(!folder.exists() && rig.moved().await == 0);
 
     std::fs::rename(&away, &folder).unwrap();
     until("it has caught up", async || overdue(&rig).await == Some(0)).await;
@@ -386,7 +429,8 @@ async fn nothing_moves_to_a_mistyped_bucket_and_nothing_counts_as_erased_there()
     let mut rig = Rig::start(1, 1).await;
     let (deleted, secret) = rig.leak(None).await;
     rig.move_all(1).await;
-    let (due, wrong) = (rig.store(2).await, Arc::<super::Objects>::default());
+    rig.store(2).await;
+    let wrong = Arc::<super::Objects>::default();
     rig.cluster.stores[0].config.bucket = Some(wrong.shared());
     rig.restart_all().await;
     rig.ask("DELETE", deleted, "").await;
@@ -394,7 +438,7 @@ async fn nothing_moves_to_a_mistyped_bucket_and_nothing_counts_as_erased_there()
     let overdue = async |rig: &Rig| rig.cluster.series(0, "bucket_overdue_seconds").await;
     until("it is overdue", async || overdue(&rig).await > Some(HOUR_S as u64)).await;
     tokio::time::sleep(Duration::from_secs(3)).await;
-    assert!(wrong.all().await.is_empty() && rig.has_prior(due[0]).await);
+    assert!(wrong.all().await.is_empty() && rig.moved().await == 0);
 
     rig.cluster.stores[0].config.bucket = Some(rig.objects.shared());
     rig.until_off_the_disks().await;

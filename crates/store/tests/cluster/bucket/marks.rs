@@ -132,9 +132,9 @@ async fn a_deleted_trace_is_hidden_at_once_and_then_leaves_the_disks_and_the_buc
     rig.ask("PUT", moved, "/keep").await;
     rig.store(2).await;
     rig.move_all(5).await;
-    let ((_, sequel), (fresh, third)) = (rig.leak(Some((moved, 0))).await, rig.leak(None).await);
+    let ((_, second), (fresh, third)) = (rig.leak(Some((moved, 1))).await, rig.leak(None).await);
     rig.store(2).await;
-    assert!(rig.is_in_bucket(&first).await && rig.is_on_a_disk(&sequel) && rig.is_on_a_disk(&third));
+    assert!(rig.is_in_bucket(&first).await && rig.is_on_a_disk(&second) && rig.is_on_a_disk(&third));
 
     // Neither an outage nor a restart holds a deletion up or loses it.
     rig.objects.set(Fault::Absent);
@@ -142,7 +142,7 @@ async fn a_deleted_trace_is_hidden_at_once_and_then_leaves_the_disks_and_the_buc
         assert_eq!(rig.ask("DELETE", trace, "").await, json!({"deleted": [trace.to_string()]}));
         assert_eq!(rig.cluster.read(2, trace, "1").await, gone("deleted"));
     }
-    assert!(rig.has_prior(fresh).await, "a coordinator goes on revising it");
+    assert!(rig.prior(fresh).await.is_some(), "a coordinator goes on revising it");
     let (_, late) = rig.leak(Some((fresh, 1))).await;
     rig.restart_all().await;
     rig.objects.set(Fault::None);
@@ -157,7 +157,7 @@ async fn a_deleted_trace_is_hidden_at_once_and_then_leaves_the_disks_and_the_buc
     until("the bucket is rid of it", async || !rig.is_in_bucket(&first).await).await;
     rig.move_all(2).await;
     rig.until_off_the_disks().await;
-    for secret in [first, sequel, third, late] {
+    for secret in [first, second, third, late] {
         assert!(!rig.is_in_bucket(&secret).await && !rig.is_on_a_disk(&secret));
     }
     check(&rig).await;

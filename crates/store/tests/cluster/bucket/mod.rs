@@ -7,6 +7,7 @@ mod known_limits;
 mod marks;
 mod objects;
 mod restoring;
+mod revising;
 mod s3;
 
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use std::time::{Duration, SystemTime};
 
 use backtrail_archive::Location;
 use backtrail_model::{Cause, Class, Headline, Seal, Source, SpanBuffer, SpanGroup, Ticket, TraceId, TriggerNote};
-use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
+use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest};
 use objects::Objects;
 use serde_json::Value;
 
@@ -83,6 +84,7 @@ impl Rig {
         let cause = Cause { rule: class.name().into(), error: format!("E{}", number % 2).into(), ..Cause::default() };
         Seal {
             class,
+            skeleton: format!("proof of {number}").into(),
             spans: span(number, service, &number.to_string(), start_unix_ns),
             triggers: vec![TriggerNote { host: "host".into(), class, unix_us: start_unix_ns / 1000, cause }],
             headline: Headline { service: service.into(), start_unix_ns, duration_ns, ..seal.headline },
@@ -112,10 +114,23 @@ impl Rig {
         self.cluster.total("moved_traces_total").await
     }
 
-    /// Coordinators build only on a trace that has not moved.
-    async fn has_prior(&mut self, trace: TraceId) -> bool {
+    /// Without its age.
+    async fn prior(&mut self, trace: TraceId) -> Option<Prior> {
         let reply = self.writer.ask(StoreRequest::Prior { trace, ticket: Ticket(0) }).await;
-        matches!(reply, StoreReply::Prior { prior: Some(_), .. })
+        let StoreReply::Prior { prior, .. } = reply else { panic!("{reply:?}") };
+        prior.map(|prior| Prior { age_ms: 0, ..*prior })
+    }
+
+    /// Builds on the trace's prior, as a coordinator does. A seal conflicts if the bucket is slow to give the moved ones.
+    async fn revise(&mut self, seal: Seal) {
+        let base = self.prior(seal.trace).await.unwrap().revision;
+        let (seal, mut result) = (Seal { base, ..seal }, SealResult::Conflict);
+        until("the seal is decided", async || {
+            result = self.writer.commit(seal.clone()).await;
+            result != SealResult::Conflict
+        })
+        .await;
+        assert_eq!(result, SealResult::Committed);
     }
 
     /// Lets two hours pass, in which so many traces must move.
