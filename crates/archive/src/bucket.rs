@@ -60,7 +60,7 @@ pub struct Name {
 }
 
 impl Name {
-    fn of(prefix: Prefix, content: &[u8]) -> Self {
+    pub(crate) fn of(prefix: Prefix, content: &[u8]) -> Self {
         Self { prefix, hash: xxh3_128(content).to_be_bytes(), len: content.len() as u64 }
     }
 

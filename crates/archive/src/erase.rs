@@ -19,7 +19,7 @@ use object_store::{ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
 use crate::bucket::{LISTING_PATIENCE, Page, timed};
 use crate::part::{Guide, TRAILER_LEN, Wanted};
 use crate::writer::one_block;
-use crate::{Bucket, Card, Error, Prefix, Shelf, unstamp};
+use crate::{Bucket, Card, Error, Name, Prefix, Shelf, unstamp};
 
 const REDIRECT: &[u8; 8] = b"BT-MOVED";
 
@@ -31,7 +31,7 @@ pub(crate) fn redirect(block: &[u8]) -> Option<Page> {
 /// The data without the content of these traces. It is unchanged if it had none. `None` if it is damaged.
 fn scrubbed(data: &Bytes, deleted: &Wanted, version: Version) -> Option<Vec<u8>> {
     let footer = Guide::place(data, data.len() as u64)?.start as usize;
-    let guide: Guide = unstamp(&data[footer..])?;
+    let guide = Guide::of_copy(&data[footer..])?;
     // By offset: each block, the number of its slots, and the deleted ones.
     let mut blocks = BTreeMap::<u32, (Extent, u32, BTreeSet<u32>)>::new();
     for page in &guide.cards {
@@ -98,12 +98,21 @@ impl Bucket {
         outcome.and(self.check_mounted().await)
     }
 
-    /// `None` unless the object is a part's data.
+    /// `None` if the object is shown to be no part's data. Data whose end is damaged may have any trace.
     async fn guide_in(&self, ObjectMeta { location, size, .. }: &ObjectMeta) -> Result<Option<Guide>, Error> {
-        let Some(start) = size.checked_sub(TRAILER_LEN as u64) else { return Ok(None) };
-        let trailer = timed(0, self.objects.get_range(location, start..*size)).await??;
-        let Some(place) = Guide::place(&trailer, *size) else { return Ok(None) };
-        Ok(unstamp(&timed(place.end - place.start, self.objects.get_range(location, place)).await??))
+        let from = async |start: u64| match start < *size {
+            true => Ok::<_, Error>(timed(size - start, self.objects.get_range(location, start..*size)).await??),
+            false => Ok(Bytes::new()),
+        };
+        if let Some(place) = Guide::place(&from(size.saturating_sub(TRAILER_LEN as u64)).await?, *size)
+            && let Some(guide) = Guide::of_copy(&from(place.start).await?)
+        {
+            return Ok(Some(guide));
+        }
+        let is_whole = location.filename() == Some(&Name::of(Prefix::at(0, 0), &from(0).await?).file());
+        is_whole
+            .then_some(None)
+            .ok_or_else(|| Error::Failed(format!("{location} is damaged, and may have a deleted trace")))
     }
 
     async fn erase_from(&self, path: &Path, deleted: &Wanted, version: Version) -> Result<(), Error> {

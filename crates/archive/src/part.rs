@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bucket::Page;
 use crate::erase::redirect;
@@ -20,9 +21,9 @@ pub(crate) const CARDS_A_PAGE: usize = 64;
 const PAGES_A_REQUEST: usize = 128;
 const REQUESTS_AT_ONCE: usize = 8;
 const ID_SEED: u64 = 0x6275_636b_6574;
-/// A part's data ends with its guide, the guide's length and these bytes. So it can be read though no manifest names it.
+/// A part's data ends with its guide, the guide's checksum and length, and these bytes. So it can be read though no manifest names it.
 const END: &[u8; 8] = b"BT-PART1";
-pub(crate) const TRAILER_LEN: usize = 4 + END.len();
+pub(crate) const TRAILER_LEN: usize = 8 + 4 + END.len();
 
 pub(crate) fn fingerprint(trace: TraceId) -> [u8; 8] {
     trace.spread(ID_SEED).to_be_bytes()
@@ -62,7 +63,7 @@ impl Guide {
     }
 
     pub fn append_copy(encoded: &[u8], data: &mut Vec<u8>) {
-        data.extend([encoded, &(encoded.len() as u32).to_le_bytes(), END].concat());
+        data.extend([encoded, &xxh3_64(encoded).to_le_bytes(), &(encoded.len() as u32).to_le_bytes(), END].concat());
     }
 
     /// Where that copy lies in data of this length, which ends with these bytes.
@@ -70,6 +71,12 @@ impl Guide {
         let len = u32::from_le_bytes(*last_bytes.strip_suffix(END)?.last_chunk()?);
         let end = data_len.checked_sub(TRAILER_LEN as u64)?;
         Some(end.checked_sub(len.into())?..end)
+    }
+
+    /// Reads the data's bytes from the start of that place on.
+    pub fn of_copy(tail: &[u8]) -> Option<Self> {
+        let (copy, trailer) = tail.split_last_chunk::<TRAILER_LEN>()?;
+        trailer.starts_with(&xxh3_64(copy).to_le_bytes()).then(|| crate::unstamp(copy))?
     }
 }
 

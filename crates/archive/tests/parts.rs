@@ -107,16 +107,25 @@ async fn any_flipped_bit_or_cut_gives_an_error() {
         Ok::<_, Error>((read(&shelf, seals[0].trace).await?, holders(&shelf, &hashes(&seals[1])[..1]).await?))
     };
     assert!(answers().await.is_ok());
+    let ((folder, _dir), deleted) = (node(&objects), [seals[0].trace].into_iter().collect());
+    let shelves = [open(&folder, part.clone()).await.unwrap(), Shelf::default()];
     for path in [part.data.path(), part.guide.path()] {
         let whole = objects.get(&path).await.unwrap().bytes().await.unwrap();
-        // Only an erasure reads the copy of the guide that ends the data.
-        let read = whole.len() - if path == part.data.path() { part.guide.len as usize + 12 } else { 0 };
-        for place in (0..read).step_by(read / 150 + 1) {
+        // Only an erasure reads the copy of the guide that ends the data, whether a shelf names the part or none does.
+        let read = whole.len() - if path == part.data.path() { part.guide.len as usize + 20 } else { 0 };
+        for place in (0..read).step_by(read / 150 + 1).chain(read..whole.len()) {
             let mut flipped = whole.to_vec();
             flipped[place] ^= 1 << (place % 8);
             for broken in [flipped, whole[..place].to_vec()] {
                 objects.put(&path, broken.into()).await.unwrap();
-                assert!(answers().await.is_err(), "these questions read every byte, and {place} is wrong");
+                if place < read {
+                    assert!(answers().await.is_err(), "these questions read every byte, and {place} is wrong");
+                    continue;
+                }
+                for shelf in &shelves {
+                    let erased = folder.bucket.erase(&[1], shelf, &deleted, Version::NEWEST).await;
+                    assert!(erased.is_err(), "the trace counts as erased, though {place} is wrong");
+                }
             }
         }
         objects.put(&path, whole.into()).await.unwrap();

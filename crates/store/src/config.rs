@@ -62,6 +62,10 @@ pub struct Config {
     #[arg(long, hide = true, default_value = "2m", value_parser = parse::duration)]
     pub move_once_quiet_for: Duration,
 
+    /// In place of that, for how long the shard must have been able to. It is real time, which a test cannot skip.
+    #[arg(skip)]
+    pub move_once_served_for: Option<Duration>,
+
     /// The most disk to use. Slow traces are refused from 80% of it, errors from 95% [default: all that is free]
     #[arg(long, env = "BACKTRAIL_MAX_DISK", value_name = "SIZE", value_parser = at_least_a_mebibyte)]
     pub max_disk: Option<u64>,

@@ -30,6 +30,7 @@ pub struct NodeBucket {
     pub move_after: Duration,
     /// See [`Config::move_once_quiet_for`].
     pub quiet: Duration,
+    pub served: Duration,
     pub(super) class_retention: Vec<(Category, Duration)>,
     /// The readers' threads. Signing, encrypting and checking a part would hold up Raft's for a second.
     pub threads: Handle,
@@ -58,6 +59,7 @@ impl NodeBucket {
             location: location.to_string(),
             move_after: config.move_after.max(config.move_once_quiet_for),
             quiet: config.move_once_quiet_for,
+            served: config.move_once_served_for.unwrap_or(config.move_once_quiet_for),
             class_retention: config.retention.iter().flat_map(|retention| retention.shorter.clone()).collect(),
             threads: threads.clone(),
             moved_traces: metrics.counter("moved_traces_total", "Traces that this node moved to the bucket as leader."),

@@ -103,7 +103,8 @@ impl Cluster {
             wall_clock: Default::default(),
             bucket: None,
             move_after: Duration::from_secs(3600),
-            move_once_quiet_for: Duration::ZERO,
+            move_once_quiet_for: Duration::from_mins(2),
+            move_once_served_for: Some(Duration::from_millis(200)),
             api: Default::default(),
         };
         (self.settings)(&mut config);

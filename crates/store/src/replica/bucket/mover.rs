@@ -137,7 +137,7 @@ impl Replica {
             // An entry with no date passes for as old as its segment, and the last move's own must not call for another.
             replica.log.first_date(after + 1..last_older(overdue_us)? + 1).and_then(|_| last_older(due_us))
         };
-        let mut due = blocking(find_due).await.filter(|_| self.has_served_for(settings.quiet) || !self.can_wait());
+        let mut due = blocking(find_due).await.filter(|_| self.has_served_for(settings.served) || !self.can_wait());
         let unseen = self.applied().next_index();
         let mut survey = self.survey(after + 1..due.unwrap_or(after) + 1, Survey::is_full).await?;
         let restless = self.first_restless(survey.written.keys().copied().collect(), settings.quiet).await?;

@@ -68,6 +68,9 @@ async fn every_answer_is_the_same_before_during_and_after_a_move_and_on_a_rebuil
 #[tokio::test]
 async fn a_trace_moves_whole_with_a_seal_that_is_young_or_comes_during_its_upload() {
     let mut rig = Rig::start(1, 1).await;
+    // As on a disk that is half full.
+    rig.cluster.stores[0].config.move_once_quiet_for = Duration::ZERO;
+    rig.restart_all().await;
     let traces = rig.store(3).await;
     rig.skip(HOUR_S / 2);
     let (young, staying) = (Seal { trace: traces[0], base: 1, ..rig.seal(Class::Error) }, rig.store(1).await[0]);
@@ -89,6 +92,23 @@ async fn a_trace_moves_whole_with_a_seal_that_is_young_or_comes_during_its_uploa
     assert_eq!(rig.status(0, &traces).await, [2, 1, 2, 1, 2, 1]);
     assert_eq!(rig.found(0, "").await, [traces[2], traces[1], staying, traces[0]]);
     assert_eq!(rig.cluster.answer(0, "/api/v1/kinds").await.1["total"], 4);
+}
+
+#[tokio::test]
+async fn a_seal_that_comes_during_the_upload_keeps_its_trace_in_the_log_until_it_is_quiet() {
+    let mut rig = Rig::start(1, 1).await;
+    let traces = rig.store(2).await;
+    rig.objects.set(Fault::HoldsAfter(0));
+    rig.skip(2 * HOUR_S);
+    rig.objects.until_asked(2).await;
+    let late = Seal { trace: traces[1], base: 1, ..rig.seal(Class::Error) };
+    rig.commit(late).await;
+    rig.objects.set(Fault::None);
+    until("the quiet trace has moved", async || rig.moved().await > 0).await;
+    assert_eq!(rig.moved().await, 1);
+    rig.skip(180);
+    until("the other has moved", async || rig.moved().await == 2).await;
+    assert_eq!(rig.cluster.read(0, traces[1], "latest").await.unwrap(), ["3", "4"]);
 }
 
 #[tokio::test]
@@ -126,7 +146,8 @@ async fn a_restored_store_has_its_moved_traces_and_goes_on_moving() {
 async fn a_trace_moves_only_once_it_has_been_quiet_while_its_shard_could_take_a_seal() {
     const QUIET: Duration = Duration::from_secs(6);
     let mut rig = Rig::start(1, 1).await;
-    rig.cluster.stores[0].config.move_once_quiet_for = QUIET;
+    let config = &mut rig.cluster.stores[0].config;
+    (config.move_once_quiet_for, config.move_once_served_for) = (QUIET, None);
     let traces = rig.store(3).await;
     // All are due as the store comes back, and late work has been waiting for it.
     rig.cluster.crash(0).await;

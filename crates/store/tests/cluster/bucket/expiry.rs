@@ -117,6 +117,9 @@ async fn a_trial_restore_deletes_none_of_the_live_clusters_objects() {
     live.move_all(2).await;
     live.until_off_the_disks().await;
     let (folders, objects) = (vec![live.cluster.back_up().await], live.objects.all().await);
+    // From here on, every change is the trial's.
+    live.cluster.crash(0).await;
+    live.objects.take_changes();
 
     let mut trial = crate::harness::Cluster::plan(1, |config| config.retention = Some(Duration::from_hours(4).into()));
     trial.stores[0].config.bucket = live.cluster.stores[0].config.bucket.clone();
@@ -139,6 +142,7 @@ async fn a_trial_restore_deletes_none_of_the_live_clusters_objects() {
     trial.set_clocks(4 * DAY_S + 3 * HOUR_S);
     until("it has swept", async || !live.objects.all().await.contains(&its_own[0])).await;
 
+    live.objects.check_only_new_owners_changed(&objects);
     let left = live.objects.all().await;
     assert!(objects.iter().all(|object| left.contains(object)));
 }

@@ -87,6 +87,7 @@ async fn a_leader_that_is_cut_off_during_its_upload_misses_no_later_seal() {
     rig.commit(later).await;
     rig.objects.set(Fault::None);
     rig.cluster.cut(deposed, false);
+    rig.skip(180);
     until("it has moved", async || rig.moved().await == 1).await;
     rig.skip(2 * HOUR_S);
     rig.until_off_the_disks().await;
@@ -141,7 +142,7 @@ async fn a_slow_bucket_is_waited_for_and_a_read_takes_two_requests() {
     rig.move_all(3).await;
     rig.objects.set(Fault::Slow(Duration::from_millis(300)));
     assert_eq!(rig.cluster.read(0, traces[0], "1").await, Ok(vec!["2".into()]));
-    assert_eq!(rig.objects.requests().len(), 2);
+    assert_eq!(rig.objects.count_requests(), 2);
     rig.check_stored().await;
 }
 

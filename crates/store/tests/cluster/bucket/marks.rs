@@ -27,14 +27,20 @@ fn gone(state: &str) -> Result<Vec<String>, (u16, String)> {
 
 impl Rig {
     /// An error with a secret, as the next revision of a trace or as a new one.
-    pub(super) async fn leak(&mut self, of: Option<(TraceId, u32)>) -> (TraceId, Secret) {
+    pub(super) async fn leak(&mut self, of: Option<TraceId>) -> (TraceId, Secret) {
         let (seal, secret) = (self.seal(Class::Error), Vec::from_iter((0..4000).map(|_| rand::random::<u8>())));
         let attribute = [field(1, b"card"), field(2, &field(7, &secret))].concat();
         let span = [field(2, &seal.attempt.ticket.0.to_be_bytes()), field(5, b"leak"), field(9, &attribute)].concat();
         let source = Arc::new(Source { host: "host".into(), service: "leaky".into(), ..Default::default() });
         let spans = vec![SpanGroup { source, count: 1, bytes: field(2, &span).into() }].into();
-        let (trace, base) = of.unwrap_or((seal.trace, 0));
-        (self.commit(Seal { trace, base, spans, ..seal }).await, Secret(secret))
+        let trace = of.unwrap_or(seal.trace);
+        let seal = Seal { trace, spans, ..seal };
+        if of.is_some() {
+            self.revise(seal).await
+        } else {
+            _ = self.commit(seal).await
+        }
+        (trace, Secret(secret))
     }
 
     pub(super) async fn ask(&self, method: &str, trace: TraceId, path: &str) -> Value {
@@ -132,7 +138,7 @@ async fn a_deleted_trace_is_hidden_at_once_and_then_leaves_the_disks_and_the_buc
     rig.ask("PUT", moved, "/keep").await;
     rig.store(2).await;
     rig.move_all(5).await;
-    let ((_, second), (fresh, third)) = (rig.leak(Some((moved, 1))).await, rig.leak(None).await);
+    let ((_, second), (fresh, third)) = (rig.leak(Some(moved)).await, rig.leak(None).await);
     rig.store(2).await;
     assert!(rig.is_in_bucket(&first).await && rig.is_on_a_disk(&second) && rig.is_on_a_disk(&third));
 
@@ -143,7 +149,7 @@ async fn a_deleted_trace_is_hidden_at_once_and_then_leaves_the_disks_and_the_buc
         assert_eq!(rig.cluster.read(2, trace, "1").await, gone("deleted"));
     }
     assert!(rig.prior(fresh).await.is_some(), "a coordinator goes on revising it");
-    let (_, late) = rig.leak(Some((fresh, 1))).await;
+    let (_, late) = rig.leak(Some(fresh)).await;
     rig.restart_all().await;
     rig.objects.set(Fault::None);
     let check = async |rig: &Rig| {
@@ -212,6 +218,9 @@ async fn a_trials_deletion_changes_nothing_that_the_live_cluster_reads() {
     live.move_all(2).await;
     live.until_off_the_disks().await;
     let (folders, objects) = (vec![live.cluster.back_up().await], live.objects.all().await);
+    // From here on, every change is the trial's.
+    live.cluster.crash(0).await;
+    live.objects.take_changes();
     let mut trial = Cluster::plan(1, |config| config.retention = Some(MONTH.into()));
     trial.stores[0].config.bucket = Some(live.objects.shared());
     trial.set_clocks(live.skipped_s);
@@ -228,7 +237,9 @@ async fn a_trials_deletion_changes_nothing_that_the_live_cluster_reads() {
     trial.set_clocks(live.skipped_s + HOUR_S / 2);
     until("the trial has erased it", async || applied().await > before).await;
 
-    live.restart_all().await;
+    live.objects.check_only_new_owners_changed(&objects);
+    live.cluster.run(0);
+    live.cluster.settle().await;
     live.check_stored().await;
     let left = live.objects.all().await;
     assert!(objects.iter().all(|object| left.contains(object)));

@@ -1,5 +1,6 @@
 //! A bucket in memory, with faults of its uploads and downloads.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -32,23 +33,42 @@ pub enum Fault {
     OnlyFor(u64),
 }
 
-/// Records are written on a timer. They are not counted or listed, but an outage reaches them.
+/// It is no step of a move, and no manifest names it.
 fn is_record(path: &Path) -> bool {
-    ["latest/", "deleted/", "probes/", "recalled/"].iter().any(|folder| path.as_ref().starts_with(folder))
+    is_timed(path) || ["deleted/", "recalled/"].iter().any(|folder| path.as_ref().starts_with(folder))
+}
+
+/// Nodes write these on a timer.
+fn is_timed(path: &Path) -> bool {
+    ["latest/", "probes/"].iter().any(|folder| path.as_ref().starts_with(folder))
 }
 
 #[derive(Debug, Default)]
 pub struct Objects {
     memory: InMemory,
     fault: watch::Sender<Fault>,
-    /// Since the fault last changed.
+    /// Since the fault last changed: those that carry the content of an object that is no record, and the number of all untimed ones.
     requests: Mutex<Vec<Path>>,
+    untimed: AtomicUsize,
+    /// Every path that has been written or deleted.
+    changes: Arc<Mutex<Vec<Path>>>,
 }
 
 impl Objects {
     pub fn set(&self, fault: Fault) {
         self.requests.lock().unwrap().clear();
+        self.untimed.store(0, Relaxed);
         self.fault.send_replace(fault);
+    }
+
+    /// With those for an object's head or a record.
+    pub fn count_requests(&self) -> usize {
+        self.untimed.load(Relaxed)
+    }
+
+    /// The paths that have been written or deleted since the last call.
+    pub fn take_changes(&self) -> Vec<Path> {
+        std::mem::take(&mut self.changes.lock().unwrap())
     }
 
     pub fn requests(&self) -> Vec<Path> {
@@ -79,8 +99,8 @@ impl Objects {
         }
     }
 
-    /// Only a request that carries an object's content is counted.
     async fn admit(&self, path: &Path, is_head: bool) -> Result<()> {
+        self.untimed.fetch_add(usize::from(!is_timed(path)), Relaxed);
         let earlier = if is_record(path) || is_head {
             0
         } else {
@@ -103,6 +123,17 @@ impl Objects {
         Ok(())
     }
 
+    /// Fails if a path has changed since `before` was taken, unless it is a node's probe or is in a folder that was new then.
+    pub fn check_only_new_owners_changed(&self, before: &[(Path, Bytes)]) {
+        let folder = |path: &Path| path.parts().next().unwrap().as_ref().to_owned();
+        for path in self.take_changes().into_iter().filter(|path| folder(path) != "probes") {
+            assert!(
+                !is_record(&path) && before.iter().all(|(old, _)| folder(old) != folder(&path)),
+                "{path} has changed"
+            );
+        }
+    }
+
     pub fn shared(self: &Arc<Self>) -> backtrail_archive::Location {
         backtrail_archive::Location::Open(self.clone())
     }
@@ -118,6 +149,7 @@ impl std::fmt::Display for Objects {
 impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         self.admit(path, false).await?;
+        self.changes.lock().unwrap().push(path.clone());
         let bin = (*self.fault.borrow() == Fault::Forgetful).then(InMemory::new);
         bin.as_ref().unwrap_or(&self.memory).put_opts(path, payload, options).await
     }
@@ -132,7 +164,8 @@ impl ObjectStore for Objects {
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        self.memory.delete_stream(paths)
+        let changes = self.changes.clone();
+        self.memory.delete_stream(Box::pin(paths.inspect_ok(move |path| changes.lock().unwrap().push(path.clone()))))
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
