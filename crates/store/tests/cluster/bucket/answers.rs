@@ -169,3 +169,27 @@ async fn a_trace_moves_only_once_it_has_been_quiet_while_its_shard_could_take_a_
     assert_eq!(rig.moved().await, 1);
     until("the others move too", async || rig.moved().await == 3).await;
 }
+
+#[tokio::test]
+#[ignore = "it measures, and takes minutes"]
+async fn time_a_read_and_a_search_for_a_rare_value_with_30_ms_a_request() {
+    const PARTS: usize = 341;
+    let mut rig = Rig::start(1, 1).await;
+    let oldest = rig.store(1).await[0];
+    for _ in 0..PARTS {
+        rig.move_all(1).await;
+        rig.store(1).await;
+    }
+    for _ in 0..3 {
+        rig.objects.set(Fault::None);
+        rig.restart_all().await;
+        let (read, search) = (format!("/api/v1/traces/{oldest}"), "/api/v1/traces?attribute=order=none".into());
+        rig.cluster.answer(0, "/api/v1/traces?start=1m").await;
+        for path in [read, search] {
+            rig.objects.set(Fault::Slow(Duration::from_millis(30)));
+            let began = Instant::now();
+            assert_eq!(rig.cluster.answer(0, &path).await.0, 200);
+            println!("{path}: {:?} and {} requests, with {PARTS} parts", began.elapsed(), rig.objects.count_requests());
+        }
+    }
+}

@@ -203,7 +203,7 @@ async fn a_lost_manifest_or_guide_stops_no_fresh_trace() {
         rig.cluster.settle().await;
 
         let trace = rig.store(1).await[0];
-        let later = Seal { trace, ..rig.seal(Class::Error) };
+        let later = Seal { trace, stored_by: None, ..rig.seal(Class::Error) };
         rig.revise(later).await;
         fresh.insert(0, trace);
         assert_eq!(rig.cluster.read(0, trace, "1").await, Ok(vec![rig.writer.stored[&trace].clone()]));

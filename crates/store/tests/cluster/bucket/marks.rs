@@ -73,7 +73,7 @@ async fn a_trace_says_when_it_expires_by_the_class_of_its_latest_revision() {
     rig.restart_all().await;
     let (slow, worsened) = (rig.seal(Class::Slow), rig.seal(Class::Slow));
     let (slow, worsened) = (rig.commit(slow).await, rig.commit(worsened).await);
-    rig.leak(Some((worsened, 1))).await;
+    rig.leak(Some(worsened)).await;
     assert_eq!([rig.lifetime(slow).await, rig.lifetime(worsened).await], [Some(7), Some(30)]);
     rig.move_all(2).await;
     assert_eq!([rig.lifetime(slow).await, rig.lifetime(worsened).await], [Some(7), Some(30)]);

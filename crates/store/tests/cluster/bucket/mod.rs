@@ -84,7 +84,6 @@ impl Rig {
         let cause = Cause { rule: class.name().into(), error: format!("E{}", number % 2).into(), ..Cause::default() };
         Seal {
             class,
-            skeleton: format!("proof of {number}").into(),
             spans: span(number, service, &number.to_string(), start_unix_ns),
             triggers: vec![TriggerNote { host: "host".into(), class, unix_us: start_unix_ns / 1000, cause }],
             headline: Headline { service: service.into(), start_unix_ns, duration_ns, ..seal.headline },
