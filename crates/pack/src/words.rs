@@ -165,18 +165,17 @@ fn code(number: usize) -> [u8; 2] {
 
 /// The text that was encoded.
 pub fn decode(mut codes: &[u8], letters: &[u8]) -> Option<Vec<u8>> {
-    let numbered = NUMBERED_WORDS.min(codes.len()).min(letters.len());
-    let (ample, mut text) = ([letters, &[0; 16]].concat(), Vec::with_capacity(letters.len() + 6 * codes.len()));
-    let mut decoder = Decoder { words: &mut vec![0; FIRST_SHORT + numbered + 1], count: FIRST_SHORT, next: 0 };
-    let mut room = [0; _];
+    let mut text = Vec::with_capacity(letters.len() + 8 * codes.len());
+    let mut words = Vec::with_capacity(FIRST_SHORT + NUMBERED_WORDS.min(letters.len() / 4) + WINDOW);
+    words.resize(FIRST_SHORT, [0; 16]);
+    let (mut decoder, mut room) = (Decoder { words, letters }, [0; _]);
     while let Some((&first, mut rest)) = codes.split_first() {
         if first == VERBATIM {
-            let run = letters.get(decoder.next >> 4..)?.get(..number::read(&mut rest)? as usize)?;
-            text.extend_from_slice(run);
-            (codes, decoder.next) = (rest, decoder.next + (run.len() << 4));
+            text.extend_from_slice(decoder.letters.split_off(..number::read(&mut rest)? as usize)?);
+            codes = rest;
         } else {
-            let (taken, len) = decoder.decode(&padded(codes), &ample, &mut room)?;
-            text.extend_from_slice(&room[..len]);
+            let (taken, len) = decoder.decode(&padded(codes), &mut room)?;
+            text.extend_from_slice(room.get(..len)?);
             codes = codes.get(taken..)?;
         }
     }
@@ -184,37 +183,65 @@ pub fn decode(mut codes: &[u8], letters: &[u8]) -> Option<Vec<u8>> {
 }
 
 struct Decoder<'a> {
-    /// By a word's number plus [`FIRST_SHORT`], its place in the letters above its length. The last is never read.
-    words: &'a mut [usize],
-    count: usize,
-    /// The place in the letters of the next new word, above a length of zero.
-    next: usize,
+    /// By its number plus [`FIRST_SHORT`], each word's bytes, with its length in the last.
+    words: Vec<[u8; 16]>,
+    /// Those that are unread.
+    letters: &'a [u8],
+}
+
+/// A bit for each byte of the window that is at most this.
+#[inline(always)]
+fn at_most(window: &[u8], most: usize) -> u64 {
+    let bits = |bytes: &[u8; 16]| {
+        u8x16::from_array(*bytes).saturating_sub(u8x16::splat(most as u8)).simd_eq(u8x16::ZERO).to_bitmask()
+    };
+    window.as_chunks().0.iter().rev().fold(0, |all, bytes| all << 16 | u64::from(bits(bytes)))
+}
+
+/// A bit at the start of each code, given one for each byte that could begin a long code. In a run of such bytes every second one
+/// begins a code. The sum's carry clears the runs that begin at an odd place, which tells them from the others.
+#[inline(always)]
+fn code_starts(high: u64) -> u64 {
+    const EVEN: u64 = 0x5555_5555_5555_5555;
+    let in_even_runs = high & high.wrapping_add(high & !(high << 1) & !EVEN);
+    !((in_even_runs & EVEN | high & !in_even_runs & !EVEN) << 1)
 }
 
 impl Decoder<'_> {
-    /// Decodes the codes that begin in a window, up to the first zero. Returns their length and that of their text.
+    /// Decodes most of a window's codes, up to the first zero. Returns their length and that of their text. It finds all the codes
+    /// and their words' numbers first, so that no word waits for the one before it.
     #[inline(never)]
-    fn decode(
-        &mut self,
-        codes: &[u8; WINDOW + 1],
-        letters: &[u8],
-        room: &mut [u8; 16 * WINDOW + 16],
-    ) -> Option<(usize, usize)> {
-        let (words, mut count, mut next) = (&mut *self.words, self.count, self.next);
-        let (last, last_letter, mut at, mut len) = (words.len().checked_sub(1)?, letters.len().checked_sub(16)?, 0, 0);
-        while at < WINDOW && codes[at] != VERBATIM {
-            let (first, second) = (usize::from(codes[at]), usize::from(codes[at + 1]));
-            let (is_new, is_long) = (first < FIRST_SHORT, first >= FIRST_LONG);
-            let long = (first << 8 | second).wrapping_sub((FIRST_LONG << 8) - FIRST_LONG);
-            let word =
-                select_unpredictable(is_new, next + first, *words.get(select_unpredictable(is_long, long, first))?);
-            words[count.min(last)] = word;
-            let place = Some(word >> 4).filter(|&place| place <= last_letter)?;
-            room[len % (16 * WINDOW)..][..16].copy_from_slice(&letters[place..place + 16]);
-            (count, next) = (count + usize::from(is_new), select_unpredictable(is_new, next + (first << 4), next));
-            (at, len) = (at + 1 + usize::from(is_long), len + word % 16);
+    fn decode(&mut self, codes: &[u8; WINDOW + 1], room: &mut [u8; 16 * WINDOW + 16]) -> Option<(usize, usize)> {
+        let starts = code_starts(!at_most(codes, FIRST_LONG - 1));
+        let taken = (starts & at_most(codes, VERBATIM.into())).trailing_zeros().min(starts.ilog2());
+        let mut starts = starts & !(u64::MAX << taken);
+        let mut numbers: [u16; WINDOW] = std::array::from_fn(|at| {
+            let long = u16::from_be_bytes([codes[at], codes[at + 1]]).wrapping_sub(255 * FIRST_LONG as u16);
+            select_unpredictable(usize::from(codes[at]) < FIRST_LONG, codes[at].into(), long)
+        });
+        let mut new = starts & at_most(codes, LONGEST);
+        while new != 0 {
+            let (at, mut word) = (new.trailing_zeros() as usize, padded(self.letters));
+            self.letters.split_off(..codes[at].into())?;
+            (word[15], numbers[at]) = (codes[at], self.words.len() as u16);
+            self.words.push(word);
+            new &= new - 1;
         }
-        (self.count, self.next) = (count, next);
-        Some((at, len))
+        let (words, mut len) = (&self.words[..], 0);
+        while starts != 0 {
+            let word = words.get(usize::from(numbers[starts.trailing_zeros() as usize]))?;
+            room[len % (16 * WINDOW)..][..16].copy_from_slice(word);
+            (len, starts) = (len + usize::from(word[15]), starts & (starts - 1));
+        }
+        self.words.truncate(FIRST_SHORT + NUMBERED_WORDS);
+        Some((taken as usize, len))
+    }
+}
+
+#[test]
+fn a_code_starts_wherever_no_long_one_has_just_started() {
+    for high in (0..100_000u64).map(|seed| seed.wrapping_mul(ODD) | seed.wrapping_mul(ODD).rotate_left(seed as u32)) {
+        let starts = std::iter::successors(Some(0), |&at| (at < 64).then(|| at + 1 + (high >> at & 1)));
+        assert_eq!(code_starts(high), starts.filter(|&at| at < 64).map(|at| 1 << at).sum(), "{high:b}");
     }
 }

@@ -2,6 +2,7 @@
 
 #[path = "../../../pack/tests/compactor/mod.rs"]
 mod compactor;
+mod edges;
 mod naive;
 mod parsing;
 mod random;
@@ -17,9 +18,21 @@ use random::Random;
 fn block_of(seals: &[Seal], compactor: &mut Compactor) -> Block {
     let mut compact = |group: &SpanGroup| compactor.compact(group);
     let sent = |seal: &Seal| Seal { spans: seal.spans.to_otlp().iter().map(&mut compact).collect(), ..seal.clone() };
-    let seals = Vec::from_iter(seals.iter().map(sent).chain(seals.iter().cloned()));
+    packed(&Vec::from_iter(seals.iter().map(sent).chain(seals.iter().cloned())))
+}
+
+fn packed(seals: &[Seal]) -> Block {
     let pack = Packer::default().pack(&Vec::from_iter(seals.iter().map(Item::Seal)), Effort::Fast);
     Block::open(Directory::parse(&pack).unwrap().entries[0].location.block.of(&pack).unwrap()).unwrap()
+}
+
+/// Neither the terms nor the extremes of an entry that matches may rule it out.
+fn check_index(terms: &Terms, block: &Block, slot: u32) {
+    let (mut held, mut extremes) = (Vec::new(), Extremes::default());
+    block.terms([slot], &mut |hash| held.push(hash)).unwrap();
+    assert!(terms.hashes().iter().all(|any| any.iter().any(|hash| held.contains(hash))), "{terms:?}");
+    extremes.add(block, &[slot], &mut <_>::default()).unwrap();
+    assert!(extremes.may_meet(&terms.reaches()), "{terms:?} in slot {slot}");
 }
 
 /// Whether each trace meets the terms. Its rows, its plain rows and its OTLP must agree, and the index must not rule it out.
@@ -38,12 +51,8 @@ fn test(terms: &Terms, seals: &[Seal], block: &Block) -> Vec<bool> {
         let seal = &seals[slot as usize % seals.len()];
         assert_eq!(terms.are_met_by_draft(trace, evidence, &seal.spans), is_met, "{terms:?}");
         if is_met {
-            let (mut held, mut bounds) = (Vec::new(), Bounds::default());
-            block.terms([slot], &mut |hash| held.push(hash)).unwrap();
-            assert!(terms.hashes().iter().all(|any| any.iter().any(|hash| held.contains(hash))), "{terms:?}");
-            let mut extremes = Extremes::default();
-            extremes.add(block, &[slot], &mut <_>::default()).unwrap();
-            assert!(extremes.may_meet(&terms.reaches()), "{terms:?} in slot {slot}");
+            check_index(terms, block, slot);
+            let mut bounds = Bounds::default();
             terms.query.iter().for_each(|query| query.narrow(&mut bounds));
             assert!(bounds.admit(&Outline::of(&seal.headline, &seal.triggers, &seal.gaps)), "{terms:?}");
             assert!(bounds.trace.is_none_or(|only| only == trace), "{terms:?}");
