@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use backtrail_model::{Attempt, Class, GroupHead, Seal, Source};
 use backtrail_pack::{Block, Directory, Effort, Item, LinkOrigin, Note, Packer, Templates, salted, term};
+use backtrail_query::{Exhibit, Sieve, Terms, Trial};
 use backtrail_span::{FIXED_LEN, group};
 
 type Damage = Vec<(u16, u8)>;
@@ -62,4 +63,7 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<&[u8]>, Damage)| {
     let _ = Block::open(&section).map(|block| {
         (block.entry(0), block.terms([0], &mut drop), block.numbers(&[0], &mut <_>::default(), &mut |_, _| {}))
     });
+    let query = Some("{name =~ \"a.*\" || .a > 1} > {.backtrail.failed = true}".parse().unwrap());
+    let (exhibit, trial) = (Exhibit { trial: 0, slot: 0, is_seal: true }, Trial::new(seal.trace, 1, false));
+    let _ = Sieve::new(&Terms { query, ..Terms::default() }).examine(&section, &[exhibit], &mut [trial]);
 });

@@ -30,6 +30,17 @@ const MOST_SIZE: i64 = 1 << 28;
 /// About one trace in 1,600 has a `request.id` that begins with it.
 const PREFIX: &str = "abcd";
 const PAGE: usize = 20;
+/// No trace meets these, and the index cannot tell.
+const UNMET: [&str; 7] = [
+    r#"{span.db.query.text =~ ".*DROP.*"}"#,
+    "{kind = internal} > {kind = client}",
+    r#"{name =~ "operation-9.*"}"#,
+    r#"{resource.host.name =~ "db-.*"}"#,
+    "{span.lab.span > 0 && duration > 1ms && kind = server}",
+    "{span.lab.visit > 10} >> {kind = server}",
+    r#"{.session.id =~ "[0-9]+x" || span:childCount > 20}"#,
+];
+const READS: usize = 1000;
 
 #[derive(Parser)]
 struct Options {
@@ -162,8 +173,9 @@ impl Client<'_> {
         self.search("q", &format!("{{span.message.size > {MOST_SIZE} || duration > 1s}}"), |_| false).await;
         self.search("attribute", "request.id^=z", |_| false).await;
         self.search("attribute", &format!("request.id^={PREFIX}"), |facts| facts.has_prefix).await;
-        self.search("q", r#"{span.db.query.text =~ ".*DROP.*"}"#, |_| false).await;
-        self.search("q", "{kind = internal} > {kind = client}", |_| false).await;
+        for query in UNMET {
+            self.search("q", query, |_| false).await;
+        }
 
         let (filter, unread) = (format!("request.id^={PREFIX}"), std::cell::Cell::new(0));
         let expected = self.facts.iter().filter(|facts| facts.has_prefix).count() as u64;
@@ -174,6 +186,13 @@ impl Client<'_> {
             unread.set(unread.get().max(left));
         };
         self.time(&format!("kinds of {filter}"), count).await;
+        let read = async || {
+            for facts in self.facts.iter().step_by(self.facts.len().div_ceil(READS)) {
+                let answer = self.http.get(format!("{}/api/v1/traces/{}", self.cluster.urls[0], facts.id)).send().await;
+                answer.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+            }
+        };
+        self.time(&format!("about {READS} reads by ID"), read).await;
         println!("a count left up to {} traces unread", unread.get());
     }
 }

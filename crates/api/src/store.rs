@@ -300,6 +300,10 @@ pub trait Store: Send + Sync + 'static {
         join_all(parts.iter().map(|&(position, extent)| self.read(shard, position, extent))).await
     }
 
+    /// The packs at the first few of these rising positions, at least one, from the local replica and unchecked. Each position comes
+    /// with the most bytes that are worth reading for it. A pack may lack its blocks, and one that is too large or unreadable is `None`.
+    async fn packs(&self, shard: u32, wanted: &[(u64, usize)]) -> Vec<Option<Bytes>>;
+
     /// `None` without a bucket.
     fn moved(&self) -> Option<&dyn crate::MovedTraces> {
         None

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::compress::{decompress, take_stream};
 use crate::listing::{self, Former, Head, Listing};
-use crate::rows::{self, Table, TermsGiven};
+use crate::rows::{self, Layout, Select, Selection, Streams, Table, TermsGiven};
 use crate::section::{self, PackError};
 use crate::{fact, format_2, format_6, spans, term, words};
 
@@ -159,22 +159,33 @@ impl Group {
 
 impl Block {
     pub fn open(block: &[u8]) -> Result<Self, PackError> {
-        let (version, content) = section::open_versioned(block)?;
-        let decode = if version <= format_6::VERSION { Self::decode_former } else { Self::decode };
-        content.split_first().and_then(|(&codec, rest)| decode(version, codec, rest)).ok_or(PackError::Corrupt)
+        Self::open_in_part(block, true, &mut |template, varies| {
+            Some(Selection::whole(Layout::parse(template, varies)?).into())
+        })
     }
 
-    fn decode(version: u8, codec: u8, mut rest: &[u8]) -> Option<Self> {
+    /// Its rows have only the selected fields, and IDs and times only `with_heads`. So they may not become OTLP.
+    pub(crate) fn open_in_part(block: &[u8], with_heads: bool, select: Select<'_>) -> Result<Self, PackError> {
+        let (version, content) = section::open_versioned(block)?;
+        let decode = |(&codec, rest)| match version {
+            ..=format_6::VERSION => Self::decode_former(version, codec, rest),
+            _ => Self::decode(version, codec, rest, with_heads, select),
+        };
+        content.split_first().and_then(decode).ok_or(PackError::Corrupt)
+    }
+
+    fn decode(version: u8, codec: u8, mut rest: &[u8], with_heads: bool, select: Select<'_>) -> Option<Self> {
         let (shape, codes) = (decompress(version, codec, &mut rest)?, decompress(version, codec, &mut rest)?);
         let listing = take_listing(version, codec, &mut rest)?;
-        let (mut heads, mut end) = (Vec::with_capacity(rest.len() / 48), 0);
+        let (mut heads, mut end) = (with_heads.then(|| Vec::with_capacity(rest.len() / 48)), 0);
         let slot = |slot| {
             let mut groups = Vec::with_capacity(16);
-            listing.groups(slot, &mut heads, |group| groups.push(Group::after(&mut end, group))).map(|_| groups)
+            listing.groups(slot, heads.as_mut(), |group| groups.push(Group::after(&mut end, group))).map(|_| groups)
         };
         let slots = (0..listing.entries()).map(slot).collect::<Option<_>>()?;
         let (parts, letters) = postcard::take_from_bytes(listing.text_after()).ok()?;
-        let table = OtlpParts::read(parts, &shape, &words::decode(&codes, letters)?, rest, &heads)?;
+        let streams = OtlpParts::join(parts, &shape, words::decode(&codes, letters)?, rest, heads.as_deref())?;
+        let table = rows::read(streams, select)?;
         (end == table.len()).then(|| Self { entries: Entries(AnyListing::Current(listing.into())), slots, table })
     }
 
@@ -280,9 +291,17 @@ pub(crate) struct OtlpParts {
 }
 
 impl OtlpParts {
-    fn read(self, mut shape: &[u8], mut text: &[u8], mut noise: &[u8], heads: &[Head]) -> Option<Table> {
-        let first = (shape.split_off(..self.shape)?, text.split_off(..self.text)?, noise.split_off(..self.noise)?);
-        rows::read(shape, text, noise, heads, joined(self.joined, |out| spans::join(first.0, first.1, first.2, out))?)
+    /// Joins the OTLP, and leaves the rest of each stream for the rows.
+    fn join<'a>(
+        self,
+        mut shape: &'a [u8],
+        text: Vec<u8>,
+        mut noise: &'a [u8],
+        heads: Option<&'a [Head]>,
+    ) -> Option<Streams<'a>> {
+        let first = (shape.split_off(..self.shape)?, text.get(..self.text)?, noise.split_off(..self.noise)?);
+        let otlp = joined(self.joined, |out| spans::join(first.0, first.1, first.2, out))?;
+        Some(Streams { shape, text, text_start: self.text, noise, heads, otlp })
     }
 }
 

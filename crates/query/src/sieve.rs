@@ -1,8 +1,8 @@
 //! Testing stored revisions against a search, by their blocks' rows.
 
 use backtrail_model::{Gap, GapReason, TraceId};
-use backtrail_pack::probe::{BlockProber, Prober};
-use backtrail_pack::{Block, Evidence, PackError, Verdict};
+use backtrail_pack::probe::{Skimmed, Skimmer};
+use backtrail_pack::{Evidence, PackError, Verdict};
 use foldhash::HashMap;
 
 use crate::terms::{AtSource, Seen, Terms};
@@ -12,7 +12,7 @@ const MOST_SOURCES: usize = 1 << 16;
 
 /// One search's test of any number of blocks. It ignores [`Terms::cause`].
 pub struct Sieve {
-    terms: Terms,
+    skimmer: Skimmer<Terms>,
     /// By the source's hash.
     sources: HashMap<u64, AtSource>,
 }
@@ -52,12 +52,12 @@ pub struct Exhibit {
 
 impl Sieve {
     pub fn new(terms: &Terms) -> Self {
-        Self { terms: terms.clone(), sources: HashMap::default() }
+        Self { skimmer: Skimmer::new(terms.clone()), sources: HashMap::default() }
     }
 
-    pub fn examine(&mut self, block: &Block, exhibits: &[Exhibit], trials: &mut [Trial]) -> Result<(), PackError> {
-        let Self { terms, sources } = self;
-        let (mut prober, needs_evidence) = (Prober::new(&*terms).in_block(block), terms.needs_evidence());
+    pub fn examine(&mut self, block: &[u8], exhibits: &[Exhibit], trials: &mut [Trial]) -> Result<(), PackError> {
+        let (block, sources) = (&self.skimmer.open(block)?, &mut self.sources);
+        let (terms, needs_evidence) = (block.probe(), block.probe().needs_evidence());
         for &Exhibit { trial, slot, is_seal } in exhibits {
             let trial = &mut trials[trial];
             if is_seal && needs_evidence {
@@ -70,7 +70,7 @@ impl Sieve {
             }
             let Some((first, others)) = trial.readings.split_first_mut() else { continue };
             for seen in [&mut *first].into_iter().chain(&mut *others).flatten() {
-                examine(terms, sources, &mut prober, slot, seen)?;
+                examine(sources, block, slot, seen)?;
             }
             trial.examined += 1;
             if trial.examined == trial.entries {
@@ -98,16 +98,16 @@ fn readings(terms: &Terms, trial: &Trial, mut evidence: Evidence) -> Vec<Option<
 }
 
 fn examine(
-    terms: &Terms,
     sources: &mut HashMap<u64, AtSource>,
-    prober: &mut BlockProber<'_, '_, Terms>,
+    block: &Skimmed<'_, Terms>,
     slot: u32,
     seen: &mut Seen,
 ) -> Result<(), PackError> {
     if sources.len() > MOST_SOURCES {
         sources.clear();
     }
-    for group in prober.groups(slot)? {
+    let terms = block.probe();
+    for group in block.groups(slot)? {
         let hash = group.source_hash();
         let at = match hash.and_then(|hash| sources.get(&hash)) {
             Some(&at) => at,
@@ -118,7 +118,7 @@ fn examine(
             }
         };
         if terms.enter(at, seen) {
-            prober.spans(group, &mut |place, marks| terms.add(at, place, marks, seen));
+            block.spans(group, &mut |place, marks| terms.add(at, place, marks, seen));
         }
     }
     Ok(())

@@ -282,6 +282,10 @@ impl Probe for Terms {
         is_wanted || self.program().is_some_and(|program| program.wants(subject))
     }
 
+    fn wants_places(&self) -> bool {
+        self.program().is_some_and(Program::wants_places)
+    }
+
     #[inline]
     fn mark(&self, subject: Subject<'_>, value: Value<'_>, marks: &mut Marks) {
         match (subject, value) {

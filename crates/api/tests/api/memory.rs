@@ -235,6 +235,17 @@ impl Store for Memory {
         Ok(pack.ok_or_else(|| Unavailable("the pack is lost".into()))?.head.slice(extent.range()))
     }
 
+    /// Every third pack comes without its blocks, and every seventh not at all.
+    async fn packs(&self, shard: u32, wanted: &[(u64, usize)]) -> Vec<Option<Bytes>> {
+        let read = async |&(position, most_bytes): &(u64, usize)| {
+            let pack = self.state().packs.get(&(shard, position))?.head.clone();
+            let len = if position % 3 == 0 { Directory::parse(&pack).ok()?.head_len() } else { pack.len() };
+            (len <= most_bytes && position % 7 != 0).then_some(())?;
+            self.read(shard, position, Extent { offset: 0, len: len as u32 }).await.ok()
+        };
+        futures::future::join_all(Vec::from_iter(wanted.iter().take(4).map(read))).await
+    }
+
     fn disk_bytes(&self) -> (u64, u64) {
         (self.state().disk_used, DISK_BYTES)
     }

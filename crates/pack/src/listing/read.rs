@@ -106,8 +106,8 @@ impl Listing {
         Some(xxh3_64_with_seed(&self.text[self.names[number as usize].clone()], pattern))
     }
 
-    /// Passes on an entry's groups, appends its heads, and returns its echoes.
-    pub fn groups(&self, slot: usize, heads: &mut Vec<Head>, mut each: impl FnMut(Group)) -> Option<&[u8]> {
+    /// Passes on an entry's groups, appends its heads if they are wanted, and returns its echoes.
+    pub fn groups(&self, slot: usize, mut heads: Option<&mut Vec<Head>>, mut each: impl FnMut(Group)) -> Option<&[u8]> {
         let (places, mut context) = (self.entries.get(slot)?, Context::starting_at(self.first_start));
         let (mut codes, mut noise) = (&self.codes[places.codes.clone()], &self.noise[places.noise.clone()]);
         for _ in 0..number(&mut codes)? {
@@ -115,8 +115,11 @@ impl Listing {
             let code = read_varint(&mut codes)?;
             let spans = u32::try_from(code / 2).ok()?;
             let (rows, links) = if code % 2 == 0 { (spans, spans) } else { (number(&mut codes)?, number(&mut codes)?) };
-            for &links in codes.split_off(..links as usize)? {
-                heads.push(context.read(links, source, &mut noise)?);
+            let links = codes.split_off(..links as usize)?;
+            if let Some(heads) = &mut heads {
+                for &links in links {
+                    heads.push(context.read(links, source, &mut noise)?);
+                }
             }
             each(Group { source, spans, rows });
         }
@@ -131,7 +134,7 @@ impl Listing {
     pub fn evidence(&self, slot: usize) -> Option<Option<Evidence>> {
         let Some(bare) = self.bare_evidence(slot)? else { return Some(None) };
         let mut heads = Vec::with_capacity(self.entries[slot].noise.len() / 8);
-        let codes = self.groups(slot, &mut heads, drop)?;
+        let codes = self.groups(slot, Some(&mut heads), drop)?;
         let spans = Spans { heads: &heads, names: &self.names, text: &self.text };
         Some(Some(Evidence { skeleton: echoes::join(codes, &bare.skeleton, spans)?, ..bare }))
     }

@@ -25,13 +25,15 @@ mod layout;
 pub mod numbers;
 mod probe;
 mod read;
+mod selection;
 mod strings;
 mod table;
 mod write;
 
 pub use layout::{Field, Kind, Layout};
-pub use probe::Plans;
-pub use read::read;
+pub use probe::{Memo, select};
+pub use read::{Streams, read};
+pub use selection::{Select, Selection};
 pub use table::{Table, TermsGiven};
 pub use write::RowWriter;
 

@@ -87,7 +87,7 @@ impl Table {
                 }
             });
         }
-        for (layout, ends) in self.layouts.iter().zip(by_layout) {
+        for (layout, ends) in self.layouts.iter().map(|selection| &selection.layout).zip(by_layout) {
             let fields = layout.constants.iter().chain(&layout.variables).zip(ends.into_iter().flatten());
             let keyed = fields.filter(|(field, _)| matches!(field.kind, Kind::Integer | Kind::Text));
             keyed.for_each(|(field, ends)| ends.give(field.key.0, each));

@@ -6,21 +6,13 @@ use backtrail_model::proto::{Value as Wire, read_varint};
 use backtrail_span::{Role, SlotRef, tag};
 
 use super::layout::{Field, Layout};
-use super::table::{Cell, RowContent, Table};
+use super::selection::Selection;
+use super::table::{RowContent, Table};
 use crate::fact::{self, Intrinsic, Place, Scope, Subject, Value};
 use crate::probe::{Probe, Prober};
 
-/// The fields of one layout that a probe wants, each with its number among the constants or the variables.
-struct Plan {
-    constants: Vec<(u32, Field)>,
-    variables: Vec<(u32, Field)>,
-    /// The probe wants a fact that several fields make together.
-    needs_otlp: bool,
-}
-
 /// What one probe has worked out about one table.
-pub struct Plans<M> {
-    by_layout: Vec<Option<Plan>>,
+pub struct Memo<M> {
     /// The marks of each template's constants.
     by_template: Vec<Option<M>>,
     scratch: Vec<u8>,
@@ -44,17 +36,13 @@ fn is_wanted(slot: SlotRef<'_>, probe: &impl Probe) -> bool {
     }
 }
 
-impl Plan {
-    fn new<P: Probe>(layout: &Layout, prober: &Prober<'_, P>) -> Self {
-        let wanted = |fields: &[Field]| {
-            let numbered = (0..).zip(fields.iter().copied());
-            numbered.filter(|(_, field)| is_wanted(layout.template.slot(field.place.into()), prober.probe)).collect()
-        };
-        let has_events = || layout.template.slots().any(|slot| slot.tag == tag::EVENT);
-        Self {
-            constants: wanted(&layout.constants),
-            variables: wanted(&layout.variables),
-            needs_otlp: prober.costly.failed && layout.may_fail || prober.costly.event_time && has_events(),
+/// The fields that the probe wants. They are all of them if it wants a fact that several fields make together.
+pub fn select<P: Probe>(layout: Layout, prober: &Prober<'_, P>) -> Selection {
+    let has_events = || layout.template.slots().any(|slot| slot.tag == tag::EVENT);
+    match prober.costly.failed && layout.may_fail || prober.costly.event_time && has_events() {
+        true => Selection::whole(layout),
+        false => {
+            Selection::of(layout, |layout, field| is_wanted(layout.template.slot(field.place.into()), prober.probe))
         }
     }
 }
@@ -80,12 +68,12 @@ pub(super) fn facts(slot: SlotRef<'_>, mut content: &[u8], each: &mut impl FnMut
     }
 }
 
-impl<M: Copy + Default> Plans<M> {
+impl<M: Copy + Default> Memo<M> {
     pub fn new(table: &Table) -> Self {
-        let by_layout = table.layouts.iter().map(|_| None).collect();
-        Self { by_layout, by_template: vec![None; table.templates.len()], scratch: Vec::new() }
+        Self { by_template: vec![None; table.templates.len()], scratch: Vec::new() }
     }
 
+    /// The table has the fields that were [selected](select) for this prober.
     pub fn probe<P: Probe<Marks = M>>(
         &mut self,
         table: &Table,
@@ -93,7 +81,7 @@ impl<M: Copy + Default> Plans<M> {
         prober: &Prober<'_, P>,
         each: &mut impl FnMut(Place, M),
     ) {
-        let Self { by_layout, by_template, scratch } = self;
+        let Self { by_template, scratch } = self;
         for row in &table.rows[rows] {
             let span = match row.content {
                 RowContent::Span(span) => span,
@@ -103,30 +91,30 @@ impl<M: Copy + Default> Plans<M> {
                 }
             };
             let (definition, layout) = table.definition(span);
-            let plan = by_layout[definition.layout as usize].get_or_insert_with(|| Plan::new(layout, prober));
-            if plan.needs_otlp {
+            if table.layouts[definition.layout as usize].is_whole {
                 scratch.clear();
                 table.append_span(span, scratch);
                 let (place, marks) = prober.span(scratch);
                 each(place, marks);
                 continue;
             }
-            let mut add = |fields: &[(u32, Field)], first_cell: u32, marks: &mut M| {
-                for &(number, field) in fields {
-                    let cell: Cell = table.cells[(first_cell + number) as usize];
+            let mut add = |fields: &[Field], first_cell: u32, marks: &mut M| {
+                for (field, &cell) in fields.iter().zip(&table.cells[first_cell as usize..]) {
                     let mark = &mut |subject: Subject<'_>, value: Value<'_>| prober.probe.mark(subject, value, marks);
                     facts(layout.template.slot(field.place.into()), table.whole(cell, scratch), mark);
                 }
             };
             let mut marks = *by_template[span.template as usize].get_or_insert_with(|| {
                 let mut marks = M::default();
-                add(&plan.constants, definition.first_cell, &mut marks);
+                add(&layout.constants, definition.first_cell, &mut marks);
                 if prober.costly.failed {
                     prober.probe.mark(Intrinsic::Failed.into(), Value::Boolean(false), &mut marks);
                 }
                 marks
             });
-            add(&plan.variables, span.first_cell, &mut marks);
+            if !layout.variables.is_empty() {
+                add(&layout.variables, span.first_cell, &mut marks);
+            }
             let place = span.place();
             place.facts(prober.costly, &mut |subject, value| prober.probe.mark(subject, value, &mut marks));
             each(place, marks);

@@ -1,6 +1,7 @@
 //! A block's rows once they have been read. Any of them can become OTLP, or give its search terms, without the others.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use backtrail_model::proto;
 use backtrail_rules::has_failed;
@@ -8,15 +9,16 @@ use backtrail_span::Text;
 use bytes::Bytes;
 
 use super::layout::{Field, Layout};
+use super::selection::Selection;
 use crate::fact::Place;
 use crate::term;
 
 #[derive(Debug, Default)]
 pub struct Table {
     pub(super) rows: Vec<Row>,
-    pub(super) layouts: Vec<Layout>,
+    pub(super) layouts: Vec<Arc<Selection>>,
     pub(super) templates: Vec<Definition>,
-    /// The constants of each template and the values of each span, each in the order of its layout.
+    /// The constants of each template and the values of each span that were kept, each in the order of its layout.
     pub(super) cells: Vec<Cell>,
     pub(super) text: Vec<u8>,
     pub(super) noise: Vec<u8>,
@@ -124,7 +126,7 @@ impl Table {
 
     pub(super) fn definition(&self, span: Span) -> (Definition, &Layout) {
         let definition = self.templates[span.template as usize];
-        (definition, &self.layouts[definition.layout as usize])
+        (definition, &self.layouts[definition.layout as usize].layout)
     }
 
     /// The bytes of rows that are all plain, with no copy.

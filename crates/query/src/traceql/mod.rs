@@ -131,6 +131,10 @@ impl Probe for Program {
         self.tests.iter().any(|test| test.field.may_be_within(subject))
     }
 
+    fn wants_places(&self) -> bool {
+        self.needs_tree
+    }
+
     #[inline]
     fn mark(&self, subject: Subject<'_>, value: Value<'_>, marks: &mut Marks) {
         for (number, test) in self.tests.iter().enumerate().filter(|(_, test)| test.field.is(subject)) {

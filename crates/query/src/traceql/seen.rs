@@ -1,5 +1,7 @@
 //! Testing one trace, whose spans come a few at a time and in any order.
 
+use std::cell::OnceCell;
+
 use backtrail_model::TraceId;
 use backtrail_pack::fact::{self, Intrinsic, Place, Subject, Value};
 use backtrail_pack::probe::Probe;
@@ -50,7 +52,7 @@ impl Program {
 
     /// The evidence may be left out unless the query [needs it](Self::needs_evidence).
     pub(crate) fn begin(&self, trace: Option<(TraceId, &Evidence)>) -> Seen {
-        let mut seen = Seen { nodes: self.needs_tree.then(Vec::new), ..Seen::default() };
+        let mut seen = Seen { nodes: self.needs_tree.then(|| Vec::with_capacity(64)), ..Seen::default() };
         if let Some((trace, evidence)) = trace {
             of_trace(trace, evidence, &mut |subject, value| self.mark(subject, value, &mut seen.of_trace));
         }
@@ -106,17 +108,15 @@ impl Spans {
 /// All of a trace's spans. IDs come from clients, so they may repeat or form a loop.
 pub(super) struct Tree<'a> {
     nodes: &'a [Node],
-    /// The numbers of the spans that have a parent, in the order of their parents and then of their IDs.
-    by_parent: Vec<u32>,
+    /// The numbers of the spans that have a parent, in the order of their parents and then of their IDs. Most traces never need it.
+    by_parent: OnceCell<Vec<u32>>,
     /// For each span, a bit for each selector that it meets.
     selected: Vec<u32>,
 }
 
 impl<'a> Tree<'a> {
     pub fn new(program: &Program, nodes: &'a [Node]) -> Self {
-        let has_parent = |&number: &u32| program.needs_tree && nodes[number as usize].parent != 0;
-        let mut by_parent: Vec<u32> = (0..nodes.len() as u32).filter(has_parent).collect();
-        by_parent.sort_unstable_by_key(|&number| (nodes[number as usize].parent, nodes[number as usize].id));
+        let by_parent = if program.needs_tree { OnceCell::new() } else { Vec::new().into() };
         let (mut tree, mut counts) = (Self { nodes, by_parent, selected: Vec::new() }, foldhash::HashMap::default());
         let counts_children = program.wants(Intrinsic::ChildCount.into());
         let selected = |&Node { id, mut marks, .. }: &Node| {
@@ -132,7 +132,12 @@ impl<'a> Tree<'a> {
 
     fn children(&self, id: u64) -> &[u32] {
         let parent = |&number: &u32| self.nodes[number as usize].parent;
-        let rest = &self.by_parent[self.by_parent.partition_point(|number| parent(number) < id)..];
+        let by_parent = self.by_parent.get_or_init(|| {
+            let mut all = Vec::from_iter((0..self.nodes.len() as u32).filter(|number| parent(number) != 0));
+            all.sort_unstable_by_key(|number| (parent(number), self.nodes[*number as usize].id));
+            all
+        });
+        let rest = &by_parent[by_parent.partition_point(|number| parent(number) < id)..];
         &rest[..rest.partition_point(|number| parent(number) == id)]
     }
 
@@ -154,7 +159,11 @@ impl<'a> Tree<'a> {
         };
         let [mut left, right] = sides.each_ref().map(|side| self.members(side));
         match spans {
-            Spans::Both(_) if !left.contains(&true) || !right.contains(&true) => left.fill(false),
+            Spans::Both(_) | Spans::Children(_) | Spans::Descendants(_)
+                if !left.contains(&true) || !right.contains(&true) =>
+            {
+                left.fill(false)
+            }
             Spans::Children(_) | Spans::Descendants(_) => {
                 left = self.below(&left, matches!(spans, Spans::Descendants(_)));
                 left.iter_mut().zip(right).for_each(|(left, right)| *left &= right);

@@ -61,7 +61,7 @@ fn comparisons(key: &str, value: &str) -> impl Iterator<Item = Terms> {
     ORDERS.into_iter().chain(["^="]).flat_map(move |sign| {
         let filter = format!("{}{sign}{value}", Comparison::spell_key(key)).parse().ok();
         let filter = filter.map(|filter| Terms { attributes: vec![filter], ..Terms::default() });
-        let query = |value: String| format!("{{.{} {sign} {value}}}", Field::spell_key(key)).parse().ok();
+        let query = move |value: String| format!("{{.{} {sign} {value}}}", Field::spell_key(key)).parse().ok();
         let queries = [value.into(), format!("{value:?}")].into_iter().filter_map(query);
         filter.into_iter().chain(queries.map(|query| Terms { query: Some(query), ..Terms::default() }))
     })
@@ -145,7 +145,7 @@ fn the_packs_of_earlier_releases_are_sifted_as_their_otlp_reads() {
                 for terms in comparisons(key, value) {
                     let mut trials = [Trial::new(TraceId::default(), 1, false)];
                     Sieve::new(&terms)
-                        .examine(&block, &[Exhibit { trial: 0, slot, is_seal: true }], &mut trials)
+                        .examine(bytes, &[Exhibit { trial: 0, slot, is_seal: true }], &mut trials)
                         .unwrap();
                     let seen = terms.examine(&content, terms.examine_evidence(TraceId::default(), evidence).unwrap());
                     let is_met = terms.conclude(&seen);

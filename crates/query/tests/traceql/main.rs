@@ -15,15 +15,15 @@ use compactor::Compactor;
 use random::Random;
 
 /// One block of the traces. Most spans have templates, and the rest stay OTLP.
-fn block_of(seals: &[Seal], compactor: &mut Compactor) -> Block {
+fn block_of(seals: &[Seal], compactor: &mut Compactor) -> Vec<u8> {
     let mut compact = |group: &SpanGroup| compactor.compact(group);
     let sent = |seal: &Seal| Seal { spans: seal.spans.to_otlp().iter().map(&mut compact).collect(), ..seal.clone() };
     packed(&Vec::from_iter(seals.iter().map(sent).chain(seals.iter().cloned())))
 }
 
-fn packed(seals: &[Seal]) -> Block {
+fn packed(seals: &[Seal]) -> Vec<u8> {
     let pack = Packer::default().pack(&Vec::from_iter(seals.iter().map(Item::Seal)), Effort::Fast);
-    Block::open(Directory::parse(&pack).unwrap().entries[0].location.block.of(&pack).unwrap()).unwrap()
+    Directory::parse(&pack).unwrap().entries[0].location.block.of(&pack).unwrap().into()
 }
 
 /// Neither the terms nor the extremes of an entry that matches may rule it out.
@@ -36,11 +36,12 @@ fn check_index(terms: &Terms, block: &Block, slot: u32) {
 }
 
 /// Whether each trace meets the terms. Its rows, its plain rows and its OTLP must agree, and the index must not rule it out.
-fn test(terms: &Terms, seals: &[Seal], block: &Block) -> Vec<bool> {
+fn test(terms: &Terms, seals: &[Seal], bytes: &[u8]) -> Vec<bool> {
+    let block = &Block::open(bytes).unwrap();
     let entries = Vec::from_iter(seals.iter().chain(seals).map(|seal| seal.trace).zip(0..));
     let mut trials = Vec::from_iter(entries.iter().map(|&(trace, _)| Trial::new(trace, 1, false)));
     let exhibits = entries.iter().map(|&(_, slot)| Exhibit { trial: slot as usize, slot, is_seal: true });
-    Sieve::new(terms).examine(block, &Vec::from_iter(exhibits), &mut trials).unwrap();
+    Sieve::new(terms).examine(bytes, &Vec::from_iter(exhibits), &mut trials).unwrap();
     let by_rows = Vec::from_iter(trials.iter().map(|trial| trial.is_met().unwrap()));
     for (&(trace, slot), &is_met) in entries.iter().zip(&by_rows) {
         let content = block.entry(slot).unwrap();
@@ -69,6 +70,7 @@ fn random_queries_find_the_spans_that_a_naive_matcher_finds() {
         let traces = Vec::from_iter((1..=10).map(|number| random.trace(number)));
         let seals = Vec::from_iter(traces.iter().map(naive::Trace::seal));
         let block = block_of(&seals, &mut compactor);
+        let opened = Block::open(&block).unwrap();
         for _ in 0..100 {
             let spans = random.spans(2);
             let query: Query = spans.to_string().parse().unwrap_or_else(|error| panic!("{spans}: {error}"));
@@ -78,7 +80,7 @@ fn random_queries_find_the_spans_that_a_naive_matcher_finds() {
                 assert_eq!(is_met, !expected.is_empty(), "seed {seed}: {spans} in {trace:#?}");
                 outcomes[usize::from(is_met)] += 1;
                 // Every span comes twice, as it does in a second revision.
-                let content = block.entry(slot).unwrap();
+                let content = opened.entry(slot).unwrap();
                 let twice = [&content.spans[..], &content.spans].concat();
                 let matched = query.matched((trace.id, &content.evidence.unwrap()), &twice, 3);
                 let mut longest =

@@ -1,5 +1,6 @@
 //! A replica's log: its segments, the entries that are still in memory, its vote and its base.
 
+mod packs;
 mod read_only;
 
 use std::collections::VecDeque;
@@ -27,7 +28,7 @@ use super::segment::{self, Segment};
 use super::writer::{self, Job};
 use super::{chain, small};
 use crate::handshake::Testimony;
-use crate::raft::{Command, Entry, LogId, Membership, Vote, entry_len, membership_of};
+use crate::raft::{Entry, LogId, Membership, Vote, entry_len, membership_of};
 
 /// A written entry stays in memory until it is applied and every follower has it, within these bounds.
 const RECENT_BYTES: usize = 64 << 20;
@@ -521,8 +522,7 @@ impl Log {
 
     /// Some bytes of an entry's pack, if it is in memory.
     pub fn read_recent_part(&self, index: u64, range: Range<usize>) -> Option<Bytes> {
-        let state = self.shared.state.lock();
-        let pack = &Command::of(state.recent_from(index)?.next()?)?.pack;
+        let pack = self.recent_pack(index)?;
         pack.get(range).map(|part| pack.slice_ref(part))
     }
 

@@ -65,8 +65,26 @@ async fn any_mix_of_appends_truncations_purges_and_restarts_reads_back() {
                 assert_eq!(&log.read(index..index + 2).unwrap()[0], expected, "seed {seed}");
                 assert!(log.read_recent(index..index + 1).is_none_or(|recent| recent == [expected.clone()]));
             }
+            let wanted =
+                Vec::from_iter((first..=model.len()).filter(|index| index % 5 > 0).map(|it| (it as u64, 1 << 20)));
+            let pack = |&(index, _): &(u64, _)| Some(Command::of(model.get(index as usize)?)?.pack.clone());
+            assert_eq!(log.read_packs_once(&wanted), Vec::from_iter(wanted.iter().map(pack)), "seed {seed}");
         }
     }
+}
+
+#[tokio::test]
+async fn packs_are_read_a_few_at_a_time_and_only_if_they_are_worth_their_bytes() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = open(dir.path());
+    log.append((0..6).map(|index| entry(1, index, 400_000)).collect::<Vec<_>>(), || {});
+    log.close().await;
+    let packs = open(dir.path())
+        .read_packs_once(&[0, 1, 2, 3, 4, 5].map(|index| (index, [500_000, 300_000][usize::from(index == 1)])));
+    assert_eq!(
+        Vec::from_iter(packs.iter().map(|pack| Some(pack.as_ref()?[399_999]))),
+        [Some(0), None, Some(2), Some(3)]
+    );
 }
 
 #[tokio::test]

@@ -99,6 +99,12 @@ pub fn decode(record: &Bytes) -> Option<Entry> {
     Some(Entry { log_id: header.id, payload })
 }
 
+/// The pack of the record with this ID. Only the header is checked, since each part of a pack has its own checksum.
+pub fn unchecked_pack(record: &Bytes, id: LogId) -> Option<Bytes> {
+    let header = Header::parse(record).filter(|header| header.id == id)?;
+    Some(record.slice_ref(record.get(PACK_OFFSET..PACK_OFFSET + header.pack_len)?))
+}
+
 /// A pack's entry with the pack cut down to its head, which is all that indexing needs. `read` gives a range of the
 /// record. `None` if the entry has no pack, or what was read is damaged.
 pub fn decode_head(read: impl Fn(Range<usize>) -> Option<Bytes>) -> Option<Entry> {

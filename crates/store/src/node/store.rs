@@ -251,6 +251,11 @@ impl Store for Context {
         join_all(Vec::from_iter(reading)).await
     }
 
+    async fn packs(&self, shard: u32, wanted: &[(u64, usize)]) -> Vec<Option<Bytes>> {
+        let here = async { self.replica(shard)?.packs_once(wanted.into()).await };
+        here.await.unwrap_or_else(|_| vec![None; wanted.len()])
+    }
+
     fn moved(&self) -> Option<&dyn backtrail_api::MovedTraces> {
         let may_move = self.bucket.is_some() && self.view.cluster_version() >= backtrail_archive::FIRST_VERSION;
         (may_move || self.has_moved.load(std::sync::atomic::Ordering::Relaxed)).then_some(self)

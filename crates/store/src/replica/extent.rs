@@ -57,6 +57,18 @@ impl Replica {
         .await
     }
 
+    /// See [`backtrail_api::Store::packs`].
+    pub async fn packs_once(self: &Arc<Self>, wanted: Vec<(u64, usize)>) -> Result<Vec<Option<Bytes>>, Unavailable> {
+        self.read_disk(move |replica| {
+            let applied = replica.applied().index();
+            match &wanted[..wanted.partition_point(|&(position, _)| Some(position) <= applied)] {
+                [] => vec![None; wanted.len()],
+                wanted => replica.log.read_packs_once(wanted),
+            }
+        })
+        .await
+    }
+
     /// A restore or an abandon can take a body's shard further back than its head's. Nothing brings that body back.
     pub async fn void_if_lost(&self, position: u64, body: Body) {
         let (context, shard) = (&self.context, self.group);
