@@ -14,7 +14,7 @@ use crate::fact::{self, Costly, Place, Subject, Value};
 use crate::rows::{self, Layout, Memo, Selection};
 use crate::{Block, Evidence, PackError};
 
-/// A skimmer forgets its layouts when their templates add up to this.
+/// A skimmer forgets its layouts when the bytes that define them add up to this.
 const MOST_LAYOUT_BYTES: usize = 256 << 10;
 
 pub trait Probe {
@@ -62,9 +62,9 @@ impl<'p, P: Probe> Prober<'p, P> {
 /// Puts one probe to any number of blocks, of which it reads only what the probe wants.
 pub struct Skimmer<P> {
     probe: P,
-    /// By a layout's template and then the bytes that say which slots vary.
-    selections: HashMap<Box<[u8]>, Vec<(Box<[u8]>, Arc<Selection>)>>,
-    /// The length of those templates, for each selection.
+    /// By the bytes that define a layout.
+    selections: HashMap<Vec<u8>, Arc<Selection>>,
+    /// The length of those keys.
     bytes: usize,
 }
 
@@ -77,23 +77,19 @@ impl<P: Probe> Skimmer<P> {
         let Self { probe, selections, bytes } = self;
         let prober = Prober::new(&*probe);
         let Costly { duration, ids, event_time, .. } = prober.costly;
-        let block = Block::open_in_part(
-            block,
-            duration || ids || event_time || probe.wants_places(),
-            &mut |template, varies| {
-                let mut known = selections.get(template).into_iter().flatten();
-                if let Some((_, selection)) = known.find(|(known, _)| **known == *varies) {
-                    return Some(selection.clone());
-                }
-                if *bytes > MOST_LAYOUT_BYTES {
-                    (*selections, *bytes) = (HashMap::default(), 0);
-                }
-                *bytes += template.len();
-                let selection = Arc::new(rows::select(Layout::parse(template, varies)?, &prober));
-                selections.entry(template.into()).or_default().push((varies.into(), selection.clone()));
-                Some(selection)
-            },
-        )?;
+        let with_heads = duration || ids || event_time || probe.wants_places();
+        let block = Block::open_in_part(block, with_heads, &mut |template, varies| {
+            let key = [&varies.len().to_le_bytes(), varies, template].concat();
+            if let Some(selection) = selections.get(&key) {
+                return Some(selection.clone());
+            } else if *bytes > MOST_LAYOUT_BYTES {
+                (*selections, *bytes) = (HashMap::default(), 0);
+            }
+            let selection = Arc::new(rows::select(Layout::parse(template, varies)?, &prober));
+            *bytes += key.len();
+            selections.insert(key, selection.clone());
+            Some(selection)
+        })?;
         Ok(Skimmed { prober, memo: Memo::new(&block.table).into(), block })
     }
 }
