@@ -189,6 +189,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [A cheaper term index](cheaper-term-index.md)
 - [Skipping segments, and keeping searches out of the way of reads](skipping-segments.md)
 - [Quick filters](quick-filters.md)
+- [Skimming blocks](skimming-blocks.md)
 - [TraceQL](traceql.md)
 - [What a filter means](what-a-filter-means.md)
 - [What failures have in common](breakdown.md)

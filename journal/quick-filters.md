@@ -6,7 +6,7 @@ Any filter but `key=value` read every trace of its range on the node that was as
 in 100,000 traces took 11.4 s, at 262 µs a trace, where a peer that skips by bounds took 11 ms. The aims were 20 ms for that search, and 15 µs a trace for a filter that
 nothing narrows.
 
-**The first aim is met. The second is missed: a scan takes 30 to 58 µs a trace.**
+**The first aim is met. The second is missed: a scan takes 30 to 58 µs a trace.** [Skimming blocks](skimming-blocks.md) later took a third off.
 
 `cargo bench -p backtrail-api --bench filters` checks every answer. **All figures are from two cores of a shared machine whose load average was 80 to 200, in a build without LTO.**
 The same code varied by half between runs, so the changes inside a block were counted in instructions, under Valgrind. No quiet machine was measured.
