@@ -133,6 +133,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Firing for the requests on an entry's lost host](lost-entries.md)
 - [What a lost entry can show](what-a-lost-entry-can-show.md)
 - [Dismissing a stock span's trigger](dismissing-stock-triggers.md)
+- [A census of stock requests, and witnesses that restart](a-census-of-stock-requests.md)
 - [A gateway or a sidecar](a-gateway-or-a-sidecar.md)
 - [Related requests](related-requests.md)
 - [Counting all requests](true-rates.md)

@@ -93,7 +93,7 @@ The fleet's rates had forgiven one outside finding in 32, since exporters drop s
 
 ## What is left
 
-- **Witnesses keep their lists only in memory.** A tester killed every agent and coordinator, and restarted all but the trigger's host. 0.7.0 stored 24 traces of 32 from its journaled pins and called the other 8 `pending`. This stores none. The lists would have to go in the journal, and held triggers in the ledger.
+- **Restarted witnesses and rare callers** have [a file of their own](a-census-of-stock-requests.md).
 - **A request with an outside parent is put to every host,** since a new gateway may have appeared above the known entry. That is one fingerprint for each host: about 8 kB at 2,000 hosts, against 32 kB for a stored trace (computed). Notes could narrow it.
 - **The questions are handled on the deciding thread.** `Ancestry` shares nothing with the parts, so it can move to a thread of its own. It was not measured above 2,000 requests a second.
 - **A plug-in that a stock SDK calls with no trail** still counts as an entry, in triggers and rates. Holding its triggers would delay every real failure behind a mesh's inbound proxy, and would judge its routes by the proxy's one threshold.

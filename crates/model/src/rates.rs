@@ -122,6 +122,16 @@ pub struct RateReport {
     /// From then until this report's start, the host served unknown to any coordinator, and those counts are gone.
     #[serde(default, with = "crate::version::Since::<11>")]
     pub unreported_since_unix_ms: Option<u64>,
+    #[serde(default, with = "crate::version::Since::<12>")]
+    pub amendments: Vec<Amendment>,
+}
+
+/// Requests that an earlier report took for calls from inside the fleet. Some of them may have entered it here.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    /// Of that report.
+    pub start_unix_ms: u64,
+    pub requests: Requests,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

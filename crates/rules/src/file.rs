@@ -23,8 +23,8 @@ pub enum RulesError {
     /// A file that is being rewritten is empty for a moment, and must not turn redaction off.
     #[error("the file is empty; for no rules, write a comment in it")]
     Empty,
-    #[error(transparent)]
-    Syntax(#[from] toml::de::Error),
+    #[error("line {line}: {problem}")]
+    Syntax { line: usize, problem: String },
     #[error("line {line}: rule {name:?} {problem}")]
     Rule { line: usize, name: Text, problem: &'static str },
     #[error("line {line}: an [[ignore]] with attributes cannot list still_open, since an open request has no span yet")]
@@ -131,8 +131,11 @@ impl Rules {
         if text.trim_start_matches('\u{feff}').trim().is_empty() {
             return Err(RulesError::Empty);
         }
-        let mut file: Self = toml::from_str(text)?;
         let line_at = |offset| text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+        let mut file: Self = toml::from_str(text).map_err(|error| RulesError::Syntax {
+            line: line_at(error.span().map_or(0, |span| span.start)),
+            problem: error.message().into(),
+        })?;
         let needs_span = |it: &Ignore| !it.attributes.is_empty() && it.triggers.contains(&BuiltIn::StillOpen);
         if let Some(ignore) = file.ignore.iter().find(|ignore| needs_span(ignore.get_ref())) {
             return Err(RulesError::IgnoresOpenByAttribute { line: line_at(ignore.span().start) });

@@ -22,6 +22,8 @@ use crate::fingerprints::Fingerprints;
 pub const VERSION: Version = Version(12);
 /// A coordinator that is not behind has answered a [`Suspect`] this long after its span reached the agent.
 pub const ANSWERED_MS: u64 = 7_600;
+/// A request is in a [`FromHost::Census`] at most this long after its span reached the agent.
+pub const CENSUS_MS: u64 = 1_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromHost {
@@ -35,6 +37,8 @@ pub enum FromHost {
         look: u64,
         outlines: Vec<Outline>,
     },
+    /// The stock SDKs' requests of the last second, in this coordinator's share of the traces.
+    Census(Vec<Tally>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +57,30 @@ pub enum ToHost {
     },
     /// A look has found a request above a span of each of these [operations](Suspect::operation).
     CalledFromInside(Vec<u32>),
+    /// The host probes these, since no entry was reported for their traces.
+    Strays(Vec<Stray>),
+}
+
+/// Some requests of one operation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// A keyed hash of its service and name.
+    #[serde(with = "postcard::fixint::le")]
+    pub operation: u64,
+    /// The host takes them for calls below some other stock SDK's request.
+    pub are_calls: bool,
+    pub traces: Fingerprints,
+}
+
+/// A request that its host takes for a call, and that may have come from outside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stray {
+    /// As in its [`Tally`].
+    #[serde(with = "postcard::fixint::le")]
+    pub operation: u64,
+    pub fingerprint: u64,
+    /// Since the tally reached the coordinator.
+    pub waited_ms: u32,
 }
 
 /// The numbers of a coordinator's lists that still stand.

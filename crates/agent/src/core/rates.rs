@@ -227,7 +227,7 @@ impl Agent {
     #[inline(never)]
     pub(super) fn count_request(&mut self, header: &Header, body: Body<'_>, source: u32, templates: &[Template]) -> u8 {
         self.close_interval_if_due();
-        let (holds_triggers, mut probed) = (self.holds_triggers(), None);
+        let (holds_triggers, mut stock_request) = (self.holds_triggers(), None);
         let (Some(held), rates) = (self.sources.get(source), &mut self.rates) else { return 0 };
         let is_inner = header.flags & flag::ENTRY == 0;
         let expects_deliveries = self.now.ms < rates.deliveries_until_ms;
@@ -282,17 +282,24 @@ impl Agent {
                 let is_delivery = is_delivery || is_inner && is_cancelled();
                 rates.shortcuts.insert(by_template(template), Shortcut { row, enters_fleet, outline, is_delivery });
             }
-            let entry = row.filter(|_| holds_triggers && enters_fleet && header.visit == LOOSE_VISIT);
+            let stock = row.filter(|_| holds_triggers && header.visit == LOOSE_VISIT);
+            let entry = stock.filter(|_| enters_fleet);
             let row = entry.filter(|_| has_unknown_caller(header, &head)).map(|row| rates.callee_row(row)).or(row);
             rates.count(row, header, &head, role, is_nested(header, &head, span), has_failed);
-            probed = entry.map(|row| operation_key(&rates.open.rows[row].service, rates.open.rows[row].operation));
+            let key = |row: &RateRow| operation_key(&row.service, row.operation);
+            stock_request = stock.map(|row| (key(&rates.open.rows[row]), enters_fleet));
         }
         let flags = match is_delivery {
             true if is_cancelled() => flag::ENTRY | flag::CANCELLED,
             true => flag::ENTRY,
             false => 0,
         };
-        probed.into_iter().for_each(|operation| self.probe(header.trace, &head, operation));
+        if let Some((operation, may_enter_fleet)) = stock_request {
+            self.enrol(header.trace, &head, operation);
+            if may_enter_fleet {
+                self.probe(header.trace, &head, operation);
+            }
+        }
         self.rates.decoded = decoded;
         flags
     }
@@ -373,10 +380,11 @@ impl Agent {
         if rates.closed.len() == KEPT_REPORTS {
             rates.closed.pop_front();
         }
+        let start_unix_ms = report.start_unix_ms;
         rates.closed.push_back(report.into());
         rates.places.clear();
         rates.doubtful_places.clear();
-        rates.callees.end_interval(now_ms);
+        rates.callees.end_interval(start_unix_ms, now_ms);
         rates.shortcuts.clear();
         rates.dropped_records = self.totals.dropped_records;
         rates.date_open_interval(now_ms);

@@ -13,13 +13,14 @@ use super::open_counts::OpenCount;
 use super::pin::{Asked, AskedPin, Bookmark, Doubts, Pending, Pin, SavedPin};
 use super::sources::Held;
 use super::steps::Steps;
+use super::suspects::WitnessedList;
 use super::visits::Visit;
 use super::{Agent, new_map};
 use crate::pool::Unusable;
 
 /// At least the length of an [`Entry::Refusal`].
 const REFUSAL_BYTES: usize = 32;
-/// Long visits leave one part in this many of the journal to refusals, and to the changes that follow a snapshot.
+/// Witnessed lists and long visits leave one part in this many of the journal to refusals, and to the changes that follow a snapshot.
 const UNFILLED_SHARE: usize = 16;
 
 /// Figures that change with most transactions.
@@ -139,6 +140,9 @@ enum Entry<'a> {
     },
     /// All that the store has yet to acknowledge.
     FormerStatuses(Cow<'a, [FormerStatus]>),
+    /// A list of other hosts' held triggers, or that it is settled.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    Witnessed((u64, Option<Cow<'a, WitnessedList>>)),
 }
 
 impl Agent {
@@ -157,7 +161,9 @@ impl Agent {
     fn write_changes(&mut self) {
         self.save_waiting();
         let templates = self.templates.take_changed();
-        self.changes.any |= !templates.is_empty();
+        let mut witnessed = std::mem::take(&mut self.suspects.witnessed.unsaved);
+        witnessed.retain(|_| self.holds_triggers());
+        self.changes.any |= !templates.is_empty() || !witnessed.is_empty();
         if !std::mem::take(&mut self.changes.any) && self.pins.unsaved.is_empty() && self.sources.unsaved.is_empty() {
             return;
         }
@@ -171,6 +177,7 @@ impl Agent {
         self.visits.long.unsaved.clear();
         self.visits.counts.take_changes(|process, count| append(&Entry::OpenCount { process, count }, &mut out));
         templates.into_iter().for_each(|number| append(&self.template_entry(number), &mut out));
+        witnessed.into_iter().for_each(|place| append(&self.witnessed_entry(place), &mut out));
         for hash in self.pins.unsaved.drain(..) {
             match self.pins.all.get_mut(&hash) {
                 Some(pin) if pin.listing.unsaved => {
@@ -199,6 +206,7 @@ impl Agent {
             }
             append(&former_statuses, &mut out);
             append(&totals, &mut out);
+            self.append_witnessed(&mut out);
             self.append_long_visits(&mut out);
             // Refusals have no budget of their own, so the newest take the room that is left.
             let room = self.pool.journal.capacity().saturating_sub(out.len()) / REFUSAL_BYTES;
@@ -211,11 +219,30 @@ impl Agent {
         self.changes.encoded = out;
     }
 
-    /// Long visits take the room in a snapshot that the budgets leave unused, those of pinned traces first. The next sweep
+    /// The most bytes of a snapshot, before its refusals.
+    fn most_filled(&self) -> usize {
+        self.pool.journal.capacity() - self.pool.journal.capacity() / UNFILLED_SHARE
+    }
+
+    /// Lists take the room in a snapshot that the budgets leave unused. One that finds none stays only in memory.
+    fn append_witnessed(&self, out: &mut Vec<u8>) {
+        for place in self.suspects.witnessed.open_places().filter(|_| self.holds_triggers()) {
+            let before = out.len();
+            append(&self.witnessed_entry(place), out);
+            if out.len() > self.most_filled() {
+                out.truncate(before);
+            }
+        }
+    }
+
+    fn witnessed_entry(&self, place: u64) -> Entry<'_> {
+        Entry::Witnessed((place, self.suspects.witnessed.get_open(place).map(Cow::Borrowed)))
+    }
+
+    /// Long visits take the room in a snapshot that is then left, those of pinned traces first. The next sweep
     /// brings back any that were left out.
     fn append_long_visits(&mut self, out: &mut Vec<u8>) {
-        let capacity = self.pool.journal.capacity();
-        let most = capacity - capacity / UNFILLED_SHARE;
+        let most = self.most_filled();
         let mut keys = Vec::from_iter(self.visits.long.all.keys().copied());
         keys.sort_by_cached_key(|&(trace, _)| !self.is_pinned(trace));
         for key in keys {
@@ -281,6 +308,7 @@ impl Agent {
                     self.templates.restore(number, bytes.map(AsRef::as_ref)).map_err(|_| Unusable::Corrupt)?;
                 }
                 Entry::FormerStatuses(former) => self.reports.former = former.into_owned(),
+                Entry::Witnessed((place, list)) => self.suspects.witnessed.restore(place, list.map(Cow::into_owned)),
                 Entry::Refusal(refused) => self.reports.push_refusal(refused),
                 Entry::Visit { key, visit: Some(visit) } => drop(self.visits.long.all.insert(key, visit)),
                 Entry::Visit { key, visit: None } => drop(self.visits.long.all.remove(&key)),

@@ -41,7 +41,10 @@ pub fn headline(doubt: Option<&str>, may_lack: &[MayLack]) -> String {
 
 pub fn bystanders(gaps: &[&Gap]) -> String {
     let name = |gap: &&Gap| {
-        let cause = gap.cause.as_ref().map(|cause| format!(" ({cause})")).unwrap_or_default();
+        // The detail of such a gap ends in the services that keep the host unverified.
+        let services = gap.detail.find(": ").filter(|_| gap.cause.as_deref() == Some("no_counts"));
+        let services = services.map_or("", |at| &gap.detail[at..]);
+        let cause = gap.cause.as_ref().map(|cause| format!(" ({cause}{services})")).unwrap_or_default();
         format!("{}{cause}", gap.host.as_deref().unwrap_or("other hosts"))
     };
     harmless(&format!("Further spans not ruled out on {}", some_of(&Vec::from_iter(gaps.iter().map(name)))))
@@ -52,4 +55,16 @@ fn some_of(names: &[String]) -> String {
         Some((named, rest @ [_, ..])) => format!("{} and {} more", named.join(", "), rest.len()),
         _ => names.join(", "),
     }
+}
+
+#[test]
+fn a_bystander_is_named_with_its_services_that_keep_no_counts() {
+    let gap = |host: &str, cause: &str, detail: &str| {
+        Gap::deserialize(serde_json::json!({"host": host, "reason": "unverified", "cause": cause, "detail": detail}))
+    };
+    let gaps = [gap("a", "no_counts", "its SDK keeps no counts: rates"), gap("b", "evicted", "full: 3 s")];
+    assert_eq!(
+        bystanders(&Vec::from_iter(gaps.iter().flatten())),
+        "Further spans not ruled out on a (no_counts: rates), b (evicted)"
+    );
 }

@@ -42,7 +42,7 @@ pub struct Gap {
     pub host: Option<String>,
     reason: String,
     pub cause: Option<String>,
-    detail: String,
+    pub detail: String,
     parent_span_id: Option<String>,
     #[serde(default)]
     pub bystander: bool,

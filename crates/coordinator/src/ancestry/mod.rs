@@ -9,6 +9,7 @@
 //! | [`Stage::Wide`] | Every host | At once after that |
 //! | [`Stage::Last`] | Every host, if the request may still have been running | As late as the promised 10 s allow |
 
+mod census;
 mod chain;
 mod lists;
 mod upstream;
@@ -21,6 +22,7 @@ use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::ToAgent;
 use foldhash::{HashMap, HashSet};
 
+use self::census::Census;
 use self::chain::Tree;
 use self::lists::Lists;
 use self::upstream::Upstream;
@@ -104,6 +106,7 @@ pub(crate) struct Ancestry {
     false_entries: BTreeSet<u32>,
     findings: BTreeMap<HostId, Vec<Finding>>,
     upstream: Upstream,
+    census: Census,
     beat_at: Instant,
     pub suspects: u64,
     pub wide_looks: u64,
@@ -122,6 +125,7 @@ impl Ancestry {
                 self.lists.greeting().into_iter().for_each(|message| _ = self.send(id, message, &mut common.fleet));
             }
             FromHost::Suspects(suspects) => suspects.into_iter().for_each(|it| self.open(host, it, common)),
+            FromHost::Census(tallies) => tallies.into_iter().for_each(|it| self.census.add(id, it, common.now)),
             FromHost::Fired(numbers) => {
                 numbers.into_iter().for_each(|number| _ = self.unfired.remove(&(id, generation, number)))
             }
@@ -137,7 +141,7 @@ impl Ancestry {
         }
     }
 
-    fn open(&mut self, host: HostIndex, suspect: Suspect, Common { settings, fleet, now, .. }: &Common) {
+    fn open(&mut self, host: HostIndex, suspect: Suspect, common @ Common { fleet, now, .. }: &Common) {
         let host = &fleet[host];
         self.suspects += 1;
         if self.cases >= MOST_CASES || suspect.fingerprint >> (8 * Fingerprint::BYTES) != 0 {
@@ -151,13 +155,12 @@ impl Ancestry {
         let list =
             suspect.trigger.map(|_| self.lists.enter(Fingerprint(suspect.fingerprint), !suspect.is_usually_inner));
         let came_at = *now - millis(suspect.waited_ms.into());
-        let exports = fleet.export_delay().max(Micros::from(settings.export_delay) * 9 / 10);
         let stage = if suspect.is_usually_inner { Stage::Usual } else { Stage::Wide };
         let (origin, epoch, generation) = (host.id, host.info.epoch, host.generation);
         self.cases += 1;
         self.wait(
             Case { suspect, origin, epoch, generation, came_at, stage, list },
-            came_at + exports.min(LATEST_FIRST_LOOK),
+            came_at + export_delay(common).min(LATEST_FIRST_LOOK),
         );
     }
 
@@ -235,7 +238,9 @@ impl Ancestry {
             }
         }
         self.look_at_usual_hosts(usual, common);
-        self.look_at_all_hosts(wide, common);
+        let (chosen, strays) = self.census.due(export_delay(common), now);
+        self.look_at_all_hosts(wide, chosen, common);
+        strays.into_iter().for_each(|(id, strays)| _ = self.send(id, ToHost::Strays(strays), &mut common.fleet));
     }
 
     fn has_fired(&self, case: &Case) -> bool {
@@ -250,23 +255,32 @@ impl Ancestry {
                 by_host.entry(host).or_default().extend(alike.iter().map(Case::fingerprint));
             }
         }
-        self.look(cases, by_host.into_iter().map(|(host, traces)| (host, sorted(traces))).collect(), common);
+        self.look(cases, &[], by_host.into_iter().map(|(host, traces)| (host, sorted(traces))).collect(), common);
     }
 
-    fn look_at_all_hosts(&mut self, cases: Vec<Case>, common: &mut Common) {
-        if !cases.is_empty() {
-            self.wide_looks += cases.len() as u64;
-            let traces = sorted(cases.iter().map(Case::fingerprint).collect());
-            self.look(cases, common.fleet.iter().map(|(_, host)| (host.id, traces.clone())).collect(), common);
+    /// The look also takes in the traces that the census has `chosen`, for their false entries.
+    fn look_at_all_hosts(&mut self, cases: Vec<Case>, chosen: Vec<Fingerprint>, common: &mut Common) {
+        let traces = Vec::from_iter(cases.iter().map(Case::fingerprint).chain(chosen.iter().copied()));
+        if !traces.is_empty() {
+            self.wide_looks += traces.len() as u64;
+            let traces = sorted(traces);
+            self.look(cases, &chosen, common.fleet.iter().map(|(_, host)| (host.id, traces.clone())).collect(), common);
         }
     }
 
-    fn look(&mut self, cases: Vec<Case>, asks: Vec<(HostId, Fingerprints)>, common: &mut Common) {
-        if cases.is_empty() {
+    fn look(
+        &mut self,
+        cases: Vec<Case>,
+        chosen: &[Fingerprint],
+        asks: Vec<(HostId, Fingerprints)>,
+        common: &mut Common,
+    ) {
+        if cases.is_empty() && chosen.is_empty() {
             return;
         }
         let (Common { fleet, now, .. }, number) = (common, self.next_look);
-        let trees = cases.iter().map(|case| (case.suspect.fingerprint, Tree::default())).collect();
+        let traces = cases.iter().map(Case::fingerprint).chain(chosen.iter().copied());
+        let trees = traces.map(|trace| (trace.0, Tree::default())).collect();
         let mut look = Look { asked_at: *now, cases, trees, awaited: BTreeSet::new(), is_partial: !fleet.has_roster() };
         for (id, traces) in asks {
             if !is_within_reach(id, fleet, *now) {
@@ -363,6 +377,10 @@ impl Ancestry {
             self.pending.remove(&trace);
         }
     }
+}
+
+fn export_delay(Common { settings, fleet, .. }: &Common) -> Micros {
+    fleet.export_delay().max(Micros::from(settings.export_delay) * 9 / 10)
 }
 
 fn sorted(mut traces: Vec<Fingerprint>) -> Fingerprints {

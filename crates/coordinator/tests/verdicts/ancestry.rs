@@ -1,7 +1,7 @@
 //! A stock span's ancestors are looked at without collecting its trace, and a stock trace rests until its exports are due.
 
-use backtrail_model::{Class, ClusterKey, RuleTag};
-use backtrail_wire::ancestry::{Finding, FromHost, Health, HeldTrigger, Position, Step, Suspect, ToHost, mark};
+use backtrail_model::{Class, ClusterKey, Fingerprint, RuleTag};
+use backtrail_wire::ancestry::{Finding, FromHost, Health, HeldTrigger, Position, Step, Suspect, Tally, ToHost, mark};
 use backtrail_wire::link::{OfferReason, ToCoordinator};
 use backtrail_wire::store::StoreReply;
 
@@ -39,6 +39,17 @@ fn heard(rig: &mut Rig, is_meant: fn(&ToHost) -> bool) -> Vec<usize> {
 
 fn looks(rig: &mut Rig) -> Vec<usize> {
     heard(rig, |message| matches!(message, ToHost::Look { .. }))
+}
+
+fn tally(rig: &mut Rig, host: usize, operation: u64, are_calls: bool, traces: impl IntoIterator<Item = u64>) {
+    let tally = Tally { operation, are_calls, traces: traces.into_iter().map(Fingerprint).collect() };
+    rig.send(host, ToCoordinator::Ancestry(FromHost::Census(vec![tally])));
+}
+
+fn strays(rig: &mut Rig, host: usize) -> Vec<u64> {
+    let heard = rig.hosts[host].ancestry.drain(..);
+    let strays = heard.flat_map(|message| if let ToHost::Strays(all) = message { all } else { Vec::new() });
+    strays.map(|stray| stray.fingerprint).collect()
 }
 
 fn is_pending(rig: &mut Rig) -> bool {
@@ -185,6 +196,73 @@ fn every_host_hears_of_an_entry_that_any_look_finds_below_a_request() {
         rig.run(6_200);
         assert_eq!(heard(&mut rig, |message| *message == ToHost::CalledFromInside(vec![77])), [told; 4]);
     }
+}
+
+#[test]
+fn a_host_that_connects_later_witnesses_the_triggers_that_are_still_held() {
+    for (later_ms, is_usually_inner, listed) in [(1_000, true, 1), (1_000, false, 1), (7_000, true, 0)] {
+        let mut rig = fleet(&[CALL, ROOT]);
+        suspect(&mut rig, is_usually_inner);
+        rig.run(later_ms);
+        rig.describe(3, |_| {});
+        rig.hosts[3].ancestry.clear();
+        rig.send(3, ToCoordinator::Ancestry(FromHost::Ready));
+        rig.run(100);
+        let lists = rig.hosts[3].ancestry.iter().map(|message| match message {
+            ToHost::Witness { traces, .. } | ToHost::Keep(traces) => traces.len(),
+            _ => 0,
+        });
+        assert_eq!(lists.sum::<usize>(), listed, "{later_ms}");
+    }
+}
+
+/// Host 2's entry has 3,000 requests, and no suspect. A hundred have two entries for a harmless reason.
+#[test]
+fn a_busy_entry_notices_one_call_from_a_gateway_that_is_not_new() {
+    let trace = ClusterKey::default().fingerprint(TRACE).0;
+    for (gateways_trace, gateway_comes_first, told) in [(trace, true, 1), (trace, false, 1), (9_999, false, 0)] {
+        let mut rig = fleet(&[CALL, ROOT]);
+        (rig.hosts[2].steps, rig.hosts[2].entries) = (vec![Step { id: 8, parent: CALL.id, ..ENTRY }], vec![(8, 77)]);
+        tally(&mut rig, 3, 79, false, 1..=100);
+        for is_gateway in [gateway_comes_first, !gateway_comes_first] {
+            match is_gateway {
+                true => tally(&mut rig, 0, 78, false, (5_000..8_000).chain([gateways_trace])),
+                false => tally(&mut rig, 2, 77, false, (1..3_000).chain([trace])),
+            }
+            rig.run(6_000);
+        }
+        rig.run(1_000);
+        assert_eq!(heard(&mut rig, |message| *message == ToHost::CalledFromInside(vec![77])), [told; 4]);
+        assert_eq!(rig.core.stats().wide_looks, 1 + told as u64);
+    }
+}
+
+#[test]
+fn a_call_is_a_stray_only_if_its_trace_has_no_entry() {
+    for (last_entry, found) in [(1_000, &[][..]), (999, &[1_000])] {
+        for start_ms in (0..40_000).step_by(4_000) {
+            let mut rig = fleet(&[]);
+            rig.run(start_ms);
+            tally(&mut rig, 0, 78, false, 1..500);
+            rig.run(6_000);
+            tally(&mut rig, 1, 77, true, 1..=1_000);
+            rig.run(11_000);
+            tally(&mut rig, 0, 78, false, 500..=last_entry);
+            rig.run(2_000);
+            assert_eq!(strays(&mut rig, 1), found, "{start_ms}");
+        }
+    }
+}
+
+/// A browser calls the gateway, and then an inner operation, under one trace ID.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: it passes for an inner call")]
+fn known_issue_the_fleets_rates_have_an_outside_request_whose_trace_has_another_entry() {
+    let mut rig = fleet(&[]);
+    tally(&mut rig, 0, 78, false, [1]);
+    tally(&mut rig, 1, 77, true, [1]);
+    rig.run(20_000);
+    assert_eq!(strays(&mut rig, 1), [1], "KNOWN ISSUE: it passes for an inner call");
 }
 
 #[test]

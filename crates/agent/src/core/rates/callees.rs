@@ -1,13 +1,18 @@
 //! A stock SDK's requests that have a parent. They are counted in rows of their own, which are *placed* as their report leaves:
 //! among the fleet's entries, outside them, or among the doubtful ones, by what [probes](crate::core::suspects) have found.
+//! If a finding then shows an outside request among those that left as calls, the next report amends theirs.
 
 use std::sync::Arc;
 
-use backtrail_model::rates::{RateReport, RateRow};
+use backtrail_model::rates::{Amendment, INTERVAL_MS, RateReport, RateRow};
 use backtrail_wire::ancestry::ANSWERED_MS;
 
 use super::Rates;
+use crate::core::suspects::operation_key;
 use crate::core::{Agent, Map};
+
+/// No finding comes later after its request's interval.
+const AMENDABLE_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub struct Callees {
@@ -16,6 +21,8 @@ pub struct Callees {
     closed_ms: u64,
     /// The sequence number of the first report that is not placed.
     placed_before: u64,
+    /// The rows that were lately placed as calls, each with its operation.
+    calls: Vec<(u64, Amendment)>,
 }
 
 /// No row leaves the host with these marks.
@@ -24,9 +31,10 @@ pub fn is_unplaced(row: &RateRow) -> bool {
 }
 
 impl Callees {
-    pub fn end_interval(&mut self, now_ms: u64) {
+    pub fn end_interval(&mut self, start_unix_ms: u64, now_ms: u64) {
         self.places.clear();
         self.closed_ms = now_ms;
+        self.calls.retain(|(_, call)| start_unix_ms.abs_diff(call.start_unix_ms) < AMENDABLE_MS);
     }
 
     pub fn are_placed(&self, report: &RateReport) -> bool {
@@ -35,6 +43,13 @@ impl Callees {
 }
 
 impl Rates {
+    /// The operation has had a request from outside, whose span came no earlier than `came_ms`.
+    pub fn doubt_calls(&mut self, operation: u64, came_ms: u64) {
+        let since_unix_ms = came_ms.saturating_add_signed(self.ahead_ms) / INTERVAL_MS * INTERVAL_MS;
+        let is_doubted = |(of, call): &mut (u64, Amendment)| *of == operation && call.start_unix_ms >= since_unix_ms;
+        self.open.amendments.extend(self.callees.calls.extract_if(.., is_doubted).map(|(_, amendment)| amendment));
+    }
+
     pub(super) fn callee_row(&mut self, row: usize) -> usize {
         let rows = &mut self.open.rows;
         *self.callees.places.entry(row).or_insert_with(|| {
@@ -63,9 +78,14 @@ impl Agent {
                 return;
             }
             callees.placed_before = report.id.sequence + 1;
+            let start_unix_ms = report.start_unix_ms;
             for row in Arc::make_mut(report).rows.iter_mut().filter(|row| is_unplaced(row)) {
                 let enters_fleet = known(row).enters_fleet(self.now.ms);
                 (row.is_entry, row.is_doubtful) = (enters_fleet != Some(false), enters_fleet.is_none());
+                if !row.is_entry {
+                    let amendment = Amendment { start_unix_ms, requests: row.requests.clone() };
+                    callees.calls.push((operation_key(&row.service, row.operation), amendment));
+                }
             }
         }
     }

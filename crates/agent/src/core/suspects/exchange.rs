@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use backtrail_model::TraceId;
 use backtrail_model::proto::SpanHead;
 use backtrail_model::version::Version;
-use backtrail_wire::ancestry::{ANSWERED_MS, Finding, FromHost, Health, Suspect, ToHost, VERSION, span_key};
+use backtrail_wire::ancestry::{ANSWERED_MS, Finding, FromHost, Health, Position, Suspect, ToHost, VERSION, span_key};
 use backtrail_wire::link::ToCoordinator;
 
 use super::{Flagged, Open, is_call};
@@ -54,12 +54,11 @@ impl Agent {
         operation: u64,
         came_ms: u64,
         held: Option<Box<Flagged>>,
-    ) {
+    ) -> &mut Open {
         let answered_ms = (came_ms + ANSWERED_MS).max(self.now.ms + LEAST_WAIT_MS);
-        self.suspects
-            .open
-            .insert(suspect.number, Open { trace, suspect, operation, came_ms, answered_ms, held, sent: None });
+        let open = Open { trace, suspect, operation, came_ms, answered_ms, held, is_stray: false, sent: None };
         self.suspects.unsent.push(suspect.number);
+        self.suspects.open.entry(suspect.number).insert_entry(open).into_mut()
     }
 
     pub(super) fn withdraw(&mut self, number: u64) -> Open {
@@ -88,6 +87,7 @@ impl Agent {
                 self.witness(link, traces);
             }
             ToHost::CalledFromInside(operations) => self.suspects.operations.refute(&operations, self.now.ms),
+            ToHost::Strays(strays) => strays.into_iter().for_each(|stray| self.probe_stray(stray)),
             ToHost::Look { number, traces } => {
                 let outlines = self.outline(&traces);
                 self.links[link].out.push(ToCoordinator::Ancestry(FromHost::Outlines { look: number, outlines }));
@@ -99,7 +99,12 @@ impl Agent {
     fn take_finding(&mut self, Finding { number, health, position }: Finding) {
         let fires = health != Health::Healthy && self.suspects.open.get(&number).is_some_and(|it| it.held.is_some());
         let open = if fires { Some(self.withdraw(number)) } else { self.suspects.remove(number) };
-        let Some(Open { suspect, operation, held, .. }) = open else { return };
+        let Some(Open { suspect, operation, held, came_ms, is_stray, .. }) = open else { return };
+        if position == Some(Position::Outside) {
+            self.rates.doubt_calls(operation, came_ms);
+        } else if is_stray {
+            return;
+        }
         let was_always_inner = self.suspects.operations.get(operation).is_always_inner();
         position.into_iter().for_each(|position| self.suspects.operations.learn(operation, position, self.now.ms));
         let known = self.suspects.operations.get(operation);
@@ -154,14 +159,21 @@ impl Agent {
             }
         }
         self.send_suspects();
+        self.send_census();
+    }
+
+    /// The link that takes the trace's suspects.
+    pub(super) fn taker_of(&self, trace: TraceId) -> Option<usize> {
+        let owner = self.links.owner(trace, None, self.now.ms);
+        owner.filter(|&link| self.links[link].is_live() && self.links[link].takes_suspects)
     }
 
     fn send_suspects(&mut self) {
         let (now_ms, mut by_link) = (self.now.ms, BTreeMap::<usize, Vec<Suspect>>::new());
-        for number in self.suspects.unsent.drain(..) {
-            let Some(open) = self.suspects.open.get_mut(&number) else { continue };
-            let owner = self.links.owner(open.trace, None, now_ms);
-            if let Some(link) = owner.filter(|&link| self.links[link].is_live() && self.links[link].takes_suspects) {
+        for number in std::mem::take(&mut self.suspects.unsent) {
+            if let Some(link) = self.suspects.open.get(&number).and_then(|open| self.taker_of(open.trace))
+                && let Some(open) = self.suspects.open.get_mut(&number)
+            {
                 open.sent = Some((link, self.links[link].up_since_ms));
                 let waited_ms = now_ms.saturating_sub(open.came_ms).try_into().unwrap_or(u32::MAX);
                 by_link.entry(link).or_default().push(Suspect { waited_ms, ..open.suspect });

@@ -14,6 +14,7 @@
 //! Held triggers are only in memory. After a restart they are [read from the pool again](super::waiting).
 //! If the host is lost, its coordinator fires them. If both are lost, the [other hosts](witness) do.
 
+mod census;
 mod exchange;
 mod operations;
 mod outlines;
@@ -30,6 +31,7 @@ use backtrail_rules::decides_outcome;
 use backtrail_wire::ancestry::{Suspect, VERSION};
 pub use operations::key as operation_key;
 use operations::{Operation, Operations};
+pub use witness::List as WitnessedList;
 
 use super::Agent;
 
@@ -65,6 +67,8 @@ struct Open {
     came_ms: u64,
     answered_ms: u64,
     held: Option<Box<Flagged>>,
+    /// The [census] chose it, so it is no fair sample of its operation.
+    is_stray: bool,
     /// The link that has been sent it, and when that came up.
     sent: Option<(usize, u64)>,
 }
@@ -82,8 +86,8 @@ pub struct Suspects {
     /// Each with its operation, oldest first.
     spared: VecDeque<(u64, Flagged)>,
     spared_bytes: usize,
-    /// In the order in which they came.
-    witnessed: Vec<witness::List>,
+    pub witnessed: witness::Witnessed,
+    census: census::Census,
     review_ms: u64,
     pub spared_total: u64,
 }
@@ -95,7 +99,8 @@ impl Suspects {
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
-        (!self.open.is_empty() || !self.witnessed.is_empty()).then_some(self.review_ms)
+        let review_ms = (!self.open.is_empty() || !self.witnessed.is_empty()).then_some(self.review_ms);
+        review_ms.into_iter().chain(self.census.due_ms).min()
     }
 
     pub fn operation(&self, service: &str, operation: OperationKey) -> Operation {

@@ -15,6 +15,8 @@ const MEMORY_MS: u64 = 300_000;
 const PROBE_INTERVAL_MS: u64 = 10_000;
 /// An operation that has always been inner has one slow request looked into in each such time.
 const SLOW_INTERVAL_MS: u64 = 2_000;
+/// An operation has this many strays probed at once, and then one in each [`PROBE_INTERVAL_MS`].
+const STRAY_BURST: u64 = 8;
 /// The host sends this many probes at once, and then one in each [`HOST_INTERVAL_MS`].
 const HOST_BURST: u64 = 512;
 const HOST_INTERVAL_MS: u64 = 100;
@@ -23,6 +25,16 @@ const MOST_OPERATIONS: usize = 4_096;
 
 pub fn key(service: &str, operation: OperationKey) -> u64 {
     xxh3_64_with_seed(service.as_bytes(), operation.0)
+}
+
+/// Takes one from an allowance of `burst` that regains one in each interval, unless it is used up.
+#[inline]
+fn spend(whole_at_ms: &mut u64, burst: u64, interval_ms: u64, now_ms: u64) -> bool {
+    let has_some = *whole_at_ms <= now_ms + burst * interval_ms;
+    if has_some {
+        *whole_at_ms = now_ms.max(*whole_at_ms) + interval_ms;
+    }
+    has_some
 }
 
 /// What is known of one operation's spans that have a parent.
@@ -39,6 +51,8 @@ pub struct Operation {
     probes_open: u32,
     next_probe_ms: u64,
     next_slow_ms: u64,
+    /// When its allowance of strays is whole again.
+    strays_whole_at_ms: u64,
 }
 
 impl Operation {
@@ -100,12 +114,20 @@ impl Operations {
             _ if has_parent && known.is_called_from_outside(now_ms) => HOST_BURST / 4,
             _ => return false,
         };
-        if self.whole_at_ms > now_ms + burst * HOST_INTERVAL_MS {
+        if !spend(&mut self.whole_at_ms, burst, HOST_INTERVAL_MS, now_ms) {
             return false;
         }
-        self.whole_at_ms = self.whole_at_ms.max(now_ms) + HOST_INTERVAL_MS;
         (known.probes_open, known.next_probe_ms) = (known.probes_open + 1, now_ms + PROBE_INTERVAL_MS);
         true
+    }
+
+    /// The same for a request that the census has found without an entry.
+    pub fn begin_stray_probe(&mut self, key: u64, now_ms: u64) -> bool {
+        let Some(known) = self.all.get_mut(&key) else { return false };
+        let begins = spend(&mut known.strays_whole_at_ms, STRAY_BURST, PROBE_INTERVAL_MS, now_ms)
+            && spend(&mut self.whole_at_ms, HOST_BURST, HOST_INTERVAL_MS, now_ms);
+        known.probes_open += u32::from(begins);
+        begins
     }
 
     #[cold]

@@ -3,12 +3,15 @@
 //! A coordinator lists the fingerprints of its open suspects to every host. A list is only kept, and is read if that
 //! coordinator is lost before it has settled the list. Hosts that live give their suspects to an heir, which lists them
 //! again. Nobody knows the outcome of the rest, so each host that has records of one fires `outcome_lost`.
+//!
+//! A list is in the journal until it is settled, so it outlasts a restart of the agent as a pin does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_model::{Cause, Class, HostId};
 use backtrail_wire::ancestry::Standing;
 use backtrail_wire::fingerprints::Fingerprints;
+use serde::{Deserialize, Serialize};
 
 use super::Flagged;
 use crate::core::Agent;
@@ -22,47 +25,88 @@ const SETTLED_KEPT_MS: u64 = 15_000;
 /// A coordinator with open lists is pinged once it has not told of them for this long.
 const QUIET_MS: u64 = 1_000;
 
-#[derive(Debug)]
-pub(super) struct List {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct List {
     coordinator: HostId,
     run: u64,
     number: u64,
     traces: Fingerprints,
     came_ms: u64,
+    #[serde(skip)]
     is_settled: bool,
     /// Since when its coordinator has been lost while another could take its suspects.
+    #[serde(skip)]
     lost_ms: Option<u64>,
 }
 
 impl List {
+    /// A coordinator that has told no standing has no lists.
     fn is_from(&self, link: &Link) -> bool {
-        (self.coordinator, self.run) == (link.id, link.standing.run)
+        link.standing.run != 0 && (self.coordinator, self.run) == (link.id, link.standing.run)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Witnessed {
+    /// Numbered in the order in which they came.
+    lists: BTreeMap<u64, List>,
+    /// Those that have come or been settled since the last commit.
+    pub unsaved: Vec<u64>,
+}
+
+impl Witnessed {
+    pub fn is_empty(&self) -> bool {
+        self.lists.is_empty()
+    }
+
+    pub fn get_open(&self, place: u64) -> Option<&List> {
+        self.lists.get(&place).filter(|list| !list.is_settled)
+    }
+
+    pub fn open_places(&self) -> impl Iterator<Item = u64> {
+        self.lists.iter().filter(|(_, list)| !list.is_settled).map(|(&place, _)| place)
+    }
+
+    pub fn restore(&mut self, place: u64, list: Option<List>) {
+        match list {
+            Some(list) => self.lists.insert(place, list),
+            None => self.lists.remove(&place),
+        };
     }
 }
 
 impl Agent {
     pub(super) fn note_standing(&mut self, link: usize, standing: Standing) {
-        let link = &mut self.links[link];
+        let (link, Witnessed { lists, unsaved }) = (&mut self.links[link], &mut self.suspects.witnessed);
         (link.standing, link.standing_ms) = (standing, self.now.ms);
-        for list in self.suspects.witnessed.iter_mut().filter(|list| list.is_from(link)) {
-            list.is_settled |= list.number < standing.oldest;
+        for (&place, list) in lists.iter_mut().filter(|(_, list)| !list.is_settled && list.is_from(link)) {
+            list.is_settled = list.number < standing.oldest;
+            unsaved.extend(list.is_settled.then_some(place));
         }
     }
 
     /// Adds these to the link's newest list.
     pub(super) fn witness(&mut self, link: usize, traces: Fingerprints) {
         let Link { id: coordinator, standing: Standing { run, newest: number, .. }, .. } = self.links[link];
-        let list = List { coordinator, run, number, traces, came_ms: self.now.ms, is_settled: false, lost_ms: None };
-        self.suspects.witnessed.extend(Some(list).filter(|list| !list.traces.is_empty()));
+        let Witnessed { lists, unsaved } = &mut self.suspects.witnessed;
+        let is_copy =
+            |it: &List| (it.number, it.coordinator, it.run) == (number, coordinator, run) && it.traces == traces;
+        if traces.is_empty() || lists.values().any(is_copy) {
+            return;
+        }
+        let place = lists.last_key_value().map_or(0, |(last, _)| last.wrapping_add(1));
+        let came_ms = self.now.ms;
+        lists.insert(place, List { coordinator, run, number, traces, came_ms, is_settled: false, lost_ms: None });
+        unsaved.push(place);
     }
 
     /// With no coordinator to take them, lost lists wait until their spans are `longest_ms` old.
     pub(super) fn review_witnessed(&mut self, longest_ms: u64) {
-        let (now_ms, lists) = (self.now.ms, &mut self.suspects.witnessed);
-        lists.retain(|list| !list.is_settled || now_ms < list.came_ms + SETTLED_KEPT_MS);
+        let (now_ms, lists) = (self.now.ms, &mut self.suspects.witnessed.lists);
+        lists.retain(|_, list| !list.is_settled || now_ms.saturating_sub(list.came_ms) < SETTLED_KEPT_MS);
         let has_heir = self.links.iter().any(|link| link.is_live() && link.takes_suspects);
         let mut abandoned = Vec::new();
-        for (place, list) in lists.iter_mut().enumerate().filter(|(_, list)| !list.is_settled) {
+        for (&place, list) in lists.iter_mut().filter(|(_, list)| !list.is_settled) {
             if let Some(link) = self.links.iter_mut().find(|link| link.is_live() && list.is_from(link)) {
                 list.lost_ms = None;
                 if now_ms >= link.standing_ms + QUIET_MS {
@@ -72,14 +116,17 @@ impl Agent {
                 continue;
             }
             list.lost_ms = has_heir.then(|| list.lost_ms.unwrap_or(now_ms));
-            let waits = list.lost_ms.map_or(now_ms < list.came_ms + longest_ms, |ms| now_ms < ms + RENEWAL_MS);
+            // An agent that has just started has yet to reach its coordinators.
+            let last_ms = list.came_ms.saturating_add(longest_ms).max(self.resumed_ms + longest_ms.min(RENEWAL_MS));
+            let waits = now_ms < list.lost_ms.map_or(last_ms, |ms| ms + RENEWAL_MS);
             abandoned.extend((!waits).then_some(place));
         }
         abandoned.into_iter().for_each(|place| self.take_over(place));
     }
 
-    fn take_over(&mut self, place: usize) {
-        let list = &mut self.suspects.witnessed[place];
+    fn take_over(&mut self, place: u64) {
+        self.suspects.witnessed.unsaved.push(place);
+        let list = self.suspects.witnessed.lists.get_mut(&place).expect("only a list that is kept is abandoned");
         list.is_settled = true;
         let (traces, came_ms, author) = (std::mem::take(&mut list.traces), list.came_ms, (list.coordinator, list.run));
         let found = self.find_all(&traces);
@@ -87,7 +134,8 @@ impl Agent {
             return;
         }
         let mut unrenewed = BTreeSet::from_iter(found.iter().map(|&(trace, _)| self.settings.key.fingerprint(trace)));
-        for later in self.suspects.witnessed[place..].iter().filter(|it| (it.coordinator, it.run) != author) {
+        let later = self.suspects.witnessed.lists.range(place..).map(|(_, list)| list);
+        for later in later.filter(|it| (it.coordinator, it.run) != author) {
             later.traces.to_vec().iter().for_each(|fingerprint| _ = unrenewed.remove(fingerprint));
         }
         for (trace, hash) in found {

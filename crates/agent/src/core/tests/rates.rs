@@ -69,7 +69,7 @@ impl Rig {
         reports.iter().map(|report| counted(report)[0].0).sum()
     }
 
-    fn reports(&mut self, after: Option<ReportId>) -> Vec<std::sync::Arc<RateReport>> {
+    pub fn reports(&mut self, after: Option<ReportId>) -> Vec<std::sync::Arc<RateReport>> {
         self.reports_at(BOOT_UNIX_MS, after)
     }
 

@@ -1,9 +1,12 @@
 //! Holding a stock span's trigger until its ancestors are known.
 
+use std::collections::BTreeSet;
+
 use backtrail_model::record::{LOOSE_VISIT, flag};
-use backtrail_model::{OperationKey, Threshold};
+use backtrail_model::{Fingerprint, OperationKey, Threshold};
 use backtrail_wire::ancestry::{
-    Finding, FromHost, Health, Position, Standing, Step, Suspect, ToHost, VERSION, mark, span_key,
+    CENSUS_MS, Finding, FromHost, Health, Position, Standing, Step, Stray, Suspect, Tally, ToHost, VERSION, mark,
+    span_key,
 };
 
 use super::pool_search::request;
@@ -43,6 +46,12 @@ fn slow(trace: u64) -> Vec<u8> {
     exported(trace, SERVER, PARENT, 900, &[])
 }
 
+/// A coordinator's first list.
+fn list(run: u64, oldest: u64, traces: &[u64]) -> ToAgent {
+    let traces = traces.iter().map(|&trace| KEY.fingerprint(id(trace))).collect();
+    ToAgent::Ancestry(ToHost::Witness { standing: Standing { run, oldest, newest: 1 }, traces }.into())
+}
+
 fn upgraded(pool_bytes: usize) -> Rig {
     let mut rig = Rig::new(pool_bytes);
     rig.raise_version();
@@ -75,6 +84,22 @@ impl Rig {
             _ => None,
         });
         batches.concat()
+    }
+
+    /// The requests that have been listed, in order, each with its link, whether it passes for a call, and its operation.
+    fn census(&mut self) -> Vec<(Fingerprint, usize, bool, u64)> {
+        let messages = self.take(|link, message| match message {
+            ToCoordinator::Ancestry(FromHost::Census(tallies)) => Some((link, tallies.clone())),
+            _ => None,
+        });
+        let mut all = Vec::new();
+        for (link, tallies) in messages {
+            for Tally { operation, are_calls, traces } in tallies {
+                all.extend(traces.to_vec().into_iter().map(|trace| (trace, link, are_calls, operation)));
+            }
+        }
+        all.sort_unstable();
+        all
     }
 
     /// Answers every suspect that has been sent, and returns them.
@@ -349,10 +374,6 @@ fn the_fleets_rates_have_the_first_outside_requests_of_an_inner_operation() {
 
 #[test]
 fn a_witness_fires_only_for_a_list_that_nobody_has_settled_or_renewed() {
-    let list = |run, oldest, traces: &[u64]| {
-        let traces = traces.iter().map(|&trace| KEY.fingerprint(id(trace))).collect();
-        ToAgent::Ancestry(ToHost::Witness { standing: Standing { run, oldest, newest: 1 }, traces }.into())
-    };
     // After the loss of link 0, this link is told so.
     for (link, next, fired) in
         [(1, list(9, 1, &[2]), 1), (1, list(9, 2, &[1]), 0), (0, list(5, 2, &[]), 0), (0, list(6, 2, &[]), 1)]
@@ -383,41 +404,124 @@ fn a_gateways_roots_are_probed_and_what_they_call_is_no_longer_only_called_from_
     assert_eq!(rig.marks(1) & mark::CALLED_FROM_OUTSIDE, 0);
 }
 
-/// Only a probe of trace 1,999 could find the gateway above it.
+/// A probe meets few of these requests. A coordinator that has them all finds a gateway above any.
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: no probe meets the gateway")]
-fn known_issue_a_busy_entry_notices_one_call_from_a_gateway_that_is_not_new() {
-    let mut rig = taught(Position::Outside);
-    rig.export_spans(Vec::from_iter((1_100..2_000).map(healthy)));
-    let is_probed = rig.suspects().iter().any(|(_, it)| it.fingerprint == KEY.fingerprint(id(1_999)).0);
-    let is_trusted = rig.marks(1_999) & mark::CALLED_FROM_OUTSIDE != 0;
-    assert!(is_probed || !is_trusted, "KNOWN ISSUE: no probe meets the gateway");
+fn every_request_is_in_the_census_and_all_hosts_send_a_trace_to_one_coordinator() {
+    let census = |mut rig: Rig, export: fn(u64) -> Vec<u8>| {
+        rig.wait(CENSUS_MS);
+        rig.census();
+        rig.export_spans(Vec::from_iter((1_100..2_000).map(export)));
+        rig.wait(CENSUS_MS);
+        rig.census()
+    };
+    let entries = census(taught(Position::Outside), healthy);
+    let mut wanted = Vec::from_iter((1_100..2_000).map(|trace| KEY.fingerprint(id(trace))));
+    wanted.sort_unstable();
+    assert_eq!(Vec::from_iter(entries.iter().map(|it| it.0)), wanted);
+    assert_eq!(BTreeSet::from_iter(entries.iter().map(|it| it.1)).len(), LINKS);
+    let cases: [(fn(u64) -> Vec<u8>, bool); 4] = [
+        (healthy, true),
+        (|trace| exported(trace, SERVER, 0, 40, &[]), false),
+        (|trace| exported(trace, CONSUMER, PARENT, 40, &[]), false),
+        (|trace| exported(trace, SERVER, backtrail_model::trail::mark_span_id(PARENT), 40, &[]), false),
+    ];
+    for (export, are_calls) in cases {
+        let found = census(taught(Position::Inner), export);
+        let wanted = entries.iter().map(|&(trace, link, ..)| (trace, link, are_calls));
+        assert!(found.iter().map(|&(trace, link, are_calls, _)| (trace, link, are_calls)).eq(wanted), "{are_calls}");
+    }
+    assert!(entries.iter().all(|&(_, _, are_calls, _)| !are_calls));
 }
 
-/// Only trace 100 comes from outside.
+/// The census has trace 100 as its only stray, when that interval's report has already left.
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: it passes for an inner call")]
-fn known_issue_the_fleets_rates_have_an_outside_request_that_no_probe_meets() {
-    let report = report_after(taught(Position::Inner), |rig| {
+fn the_fleets_rates_have_an_outside_request_that_no_probe_meets() {
+    for (position, amended) in [(Position::Outside, 100), (Position::Called, 0), (Position::Inner, 0)] {
+        let mut rig = taught(Position::Inner);
+        rig.reports(None);
+        rig.wait(12_000);
         rig.export_spans(Vec::from_iter((1..=100).map(healthy)));
-        for (link, Suspect { number, fingerprint, .. }) in rig.suspects() {
-            let is_outside = fingerprint == KEY.fingerprint(id(100)).0;
-            let position = Some(if is_outside { Position::Outside } else { Position::Inner });
-            let findings = ToHost::Findings(vec![Finding { number, health: Health::Unproven, position }]);
-            rig.receive(link, ToAgent::Ancestry(findings.into()));
-        }
-    });
-    assert_ne!(counted(&report)[1].0, 0, "KNOWN ISSUE: it passes for an inner call");
+        rig.find_all(Health::Unproven, Position::Inner);
+        rig.wait(13_000);
+        let first = rig.reports(None)[1].clone();
+        assert_eq!(counted(&first).map(|(requests, _)| requests), [100, 0]);
+        let (fingerprint, operation) = (KEY.fingerprint(id(100)).0, rig.census()[0].3);
+        let strays = ToHost::Strays(vec![Stray { operation, fingerprint, waited_ms: 12_000 }; 100]);
+        rig.receive(0, ToAgent::Ancestry(strays.into()));
+        let probes = rig.find_all(Health::Unproven, position);
+        assert!((1..10).contains(&probes.len()), "{}", probes.len());
+        let [parent, waited_ms] = [probes[0].1.parent, probes[0].1.waited_ms.into()];
+        assert_eq!([parent, waited_ms], [span_key(KEY, id(100), PARENT), 13_000]);
+        let known = rig.agent.suspects.operation("rates", KEY.operation("quote"));
+        assert_eq!(known.is_always_inner(), amended == 0);
+        rig.wait(10_000);
+        let amendments = Vec::from_iter(rig.reports(Some(first.id)).iter().flat_map(|it| it.amendments.clone()));
+        assert!(amendments.iter().all(|it| it.start_unix_ms == first.start_unix_ms));
+        assert_eq!(amendments.iter().map(|it| it.requests.count).sum::<u64>(), amended);
+    }
+}
+
+/// Trace 1 may have come from the ingress, or from a gateway that died before its first export.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: both leave the same spans")]
+fn known_issue_a_gateway_that_has_exported_no_call_is_told_from_an_ingress() {
+    let mut rig = taught(Position::Outside);
+    rig.export_spans([healthy(1)]);
+    assert_eq!(rig.marks(1) & mark::CALLED_FROM_OUTSIDE, 0, "KNOWN ISSUE: both leave the same spans");
+}
+
+/// This host has the fingerprint of trace 1, and no record that could give its ID.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: nobody counts it")]
+fn known_issue_a_held_trigger_that_is_lost_with_its_traces_only_host_is_counted() {
+    let mut rig = upgraded(4 << 20);
+    rig.receive(0, list(5, 1, &[1]));
+    rig.agent.link_down(rig.now, 0);
+    rig.wait(10_000);
+    assert_eq!(rig.counts(Class::Error).fired, 1, "KNOWN ISSUE: nobody counts it");
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: its lists were only in memory")]
-fn known_issue_a_held_trigger_outlives_a_restart_of_every_witness() {
+fn a_held_trigger_outlives_a_restart_of_every_witness() {
     let mut rig = upgraded(4 << 20);
     rig.export_spans([healthy(1)]);
     rig.receive(0, ToAgent::Ancestry(ToHost::Keep([KEY.fingerprint(id(1))].into_iter().collect()).into()));
     let mut rig = rig.restart();
     rig.raise_version();
     rig.wait(10_000);
-    assert_eq!(rig.counts(Class::Error).fired, 1, "KNOWN ISSUE: its lists were only in memory");
+    assert_eq!(rig.counts(Class::Error).fired, 1);
+}
+
+#[test]
+fn a_restarted_witness_fires_once_and_only_for_a_list_that_is_neither_settled_nor_in_hand() {
+    // What link 0 says before the restart and after it.
+    for (before, after, fired) in [
+        (None, None, 1),
+        (None, Some(list(6, 2, &[])), 1),
+        (None, Some(list(5, 1, &[1])), 0),
+        (None, Some(list(5, 2, &[])), 0),
+        (Some(list(5, 2, &[])), None, 0),
+    ] {
+        for later_commits in [0, 2_000] {
+            let mut rig = upgraded(4 << 20);
+            rig.receive(0, list(5, 1, &[1]));
+            rig.export_spans([healthy(1)]);
+            before.iter().for_each(|message| rig.receive(0, message.clone()));
+            // These bring a snapshot.
+            (0..later_commits).for_each(|trace| rig.export_spans([healthy(10 + trace)]));
+            // The agent is away for longer than a list waits for an heir.
+            rig.now.ms += 40_000;
+            let mut rig = rig.restart();
+            rig.wait(500);
+            rig.raise_version();
+            after.iter().for_each(|message| rig.receive(0, message.clone()));
+            for _ in 0..2 {
+                rig.wait(5_000);
+                assert_eq!(rig.counts(Class::Error).fired, fired, "{before:?}, {after:?}, {later_commits}");
+                rig = rig.restart();
+                rig.raise_version();
+                after.iter().for_each(|message| rig.receive(0, message.clone()));
+            }
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use backtrail_model::rates::{INTERVAL_MS, KEPT_REPORTS, RateReport, ReportId};
+use backtrail_model::rates::{Amendment, INTERVAL_MS, KEPT_REPORTS, RateReport, ReportId};
 use backtrail_model::{HostId, OperationKey, Text};
 use backtrail_query::slices::{Coverage, DOUBTFUL_ENTRIES, ENTRIES, Latecomer, Listing, Slice, Unreported};
 use backtrail_wire::inquiry::{Period, SliceQuestion};
@@ -116,6 +116,12 @@ impl Sums {
             if row.is_entry {
                 let part = if row.is_doubtful { DOUBTFUL_ENTRIES } else { ENTRIES };
                 slice.operation(&Text::const_new(part), OperationKey::OTHERS).1.requests.add(&row.requests);
+            }
+        }
+        for Amendment { start_unix_ms, requests } in &report.amendments {
+            if let Some(Interval { slice, encoded, .. }) = self.intervals.get_mut(start_unix_ms) {
+                slice.operation(&Text::const_new(DOUBTFUL_ENTRIES), OperationKey::OTHERS).1.requests.add(requests);
+                (slice.coverage.reports, *encoded) = (slice.coverage.reports + 1, None);
             }
         }
     }
@@ -251,4 +257,29 @@ fn a_host_that_is_first_heard_of_after_minutes_is_named_for_all_of_them() {
     sums.add(new.0, &RateReport { start_unix_ms: 280_000, unreported_since_unix_ms: Some(95_000), ..<_>::default() });
     let listing: Listing = tagged::decode(&sums.answer(&SliceQuestion::List { since_unix_ms: 0 })).unwrap();
     assert_eq!(listing.latecomers, [Latecomer { name: "new".into(), starts_unix_ms: 90_000..280_000 }]);
+}
+
+#[test]
+fn an_amendment_gives_an_earlier_slice_a_later_version_with_doubtful_entries() {
+    let (mut sums, host) = (Sums::new(7), member("a", None, None));
+    sums.set_time(121_000);
+    sums.set_fleet(vec![host.clone()], Vec::new());
+    let report = |start_unix_ms, amendments| RateReport {
+        id: ReportId { run: 1, sequence: start_unix_ms },
+        start_unix_ms,
+        amendments,
+        ..<_>::default()
+    };
+    let read = |sums: &mut Sums| {
+        let encoded = sums.intervals.get_mut(&100_000).unwrap().encoded(&sums.names);
+        let slice = Slice::read(std::io::Cursor::new(&encoded), |_| true).unwrap();
+        let parts = slice.services.iter().map(|(part, all)| (part.clone(), all[&OperationKey::OTHERS].requests.count));
+        (slice.coverage.reports, Vec::from_iter(parts))
+    };
+    sums.add(host.0, &report(100_000, Vec::new()));
+    assert_eq!(read(&mut sums), (1, Vec::new()));
+    let requests = backtrail_model::rates::Requests { count: 5, ..<_>::default() };
+    let next = report(110_000, vec![Amendment { start_unix_ms: 100_000, requests }]);
+    (0..2).for_each(|_| sums.add(host.0, &next));
+    assert_eq!(read(&mut sums), (2, vec![(DOUBTFUL_ENTRIES.into(), 5)]));
 }
