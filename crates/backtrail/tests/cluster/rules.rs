@@ -60,7 +60,7 @@ fn one_command_changes_every_hosts_rules_and_never_its_own_redaction() {
     fail(&up, "host-0", 1, "ada@example.com");
     assert_eq!(shown(&up, 1), [true, false, true]);
 
-    assert!(set(&up, "redact = [", &[]).unwrap_err().contains("line 1"));
+    assert!(set(&up, "redact = [", &[]).unwrap_err().contains("line 1: unclosed array"));
     assert!(set(&up, "redact_credentials = false", &["--confirm"]).unwrap_err().contains("only a host's own file"));
     end(up.named("host-1"), Signal::KILL);
     let said = set(&up, FLEETS, &[]).unwrap();
