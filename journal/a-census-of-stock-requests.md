@@ -5,9 +5,9 @@ A black-box script showed each on real processes, with OTLP from three or four h
 
 | Case | 0.7.0 | Before | Now |
 | --- | --- | --- | --- |
-| 32 requests fail at an entry with an outside parent. Every agent and coordinator is killed 2 s later, and all but the entry's host restart. | 32 stored | 0 | @W |
-| An entry has 300 requests a second from outside. A busy gateway calls it once, and 10 s later dies in five such calls, above an inner error. | 5 stored | 0 | @G |
-| One request from outside meets an inner operation that has 300 calls a second. | Counted, as is every inner call | Missing, and the point is `complete` | @R |
+| 32 requests fail at an entry with an outside parent. Every agent and coordinator is killed 2 s later, and all but the entry's host restart. | 32 stored | 0 | 32 |
+| An entry has 300 requests a second from outside. A busy gateway calls it once, and 10 s later dies in five such calls, above an inner error. | 5 stored | 0 | 5 |
+| One request from outside meets an inner operation that has 300 calls a second. | Counted, as is every inner call | Missing, and the point is `complete` | That interval has it in `unattributed`, and is not `complete` |
 
 ## Witnesses
 
@@ -44,7 +44,15 @@ A trace enters the fleet once. So hosts list each stock request as an entry or a
 
 The census has a price. One request from inside the fleet in five minutes now ends an entry's standing for certain, and its survived errors are stored meanwhile.
 
-@LAB
+`storm-stock --hosts 24 --coordinators 2 --stores 1` ran with each seed before and after, both at once on four cores of a crowded machine:
+
+| | 300 a second for 20 s, seed 433181275 | 1,000 a second for 40 s, seed 1 |
+| --- | --- | --- |
+| Healthy requests stored | 2.15% and 2.15% | 1.82% and 1.83% |
+| Looks at all hosts for a request | 0.41 and 0.55 | 0.29 and 0.31 |
+| A survived error against a stored trace: CPU; bytes | 0.12 and 0.14; 0.08 | 0.06 and 0.07; 0.07 |
+
+The short run misses its 2% with or without the change. Its 5,700 healthy requests give a standard error of 0.18%, and the gate has less room than that. `storm-mixed` passed, with 0.97% stored.
 
 ## What no rule can end
 
