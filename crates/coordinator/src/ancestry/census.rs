@@ -43,8 +43,8 @@ pub(super) struct Census {
     /// When a trace of each was last chosen.
     shapes: HashMap<Shape, Instant>,
     shapes_swept_at: Instant,
-    /// These two wait, with the time when they came, until the rest of their traces has been exported.
-    chosen: VecDeque<(Instant, Fingerprint)>,
+    /// A trace's further entries and its calls wait, with the time when they came, until the rest has been exported.
+    repeated: VecDeque<(Instant, Fingerprint)>,
     calls: VecDeque<(Instant, HostId, Tally)>,
     call_bytes: usize,
 }
@@ -68,13 +68,13 @@ impl Census {
         let shape = newer.entry(trace.0).or_insert_with(|| older.get(&trace.0).copied().unwrap_or(0));
         let is_first = *shape == 0;
         *shape |= own;
-        if !is_first
-            && self.shapes.len() < MOST_SHAPES
-            && let Entry::Vacant(new) = self.shapes.entry(*shape)
-        {
-            new.insert(now);
-            self.chosen.push_back((now, trace));
+        if !is_first && self.repeated.len() < MOST_TRACES {
+            self.repeated.push_back((now, trace));
         }
+    }
+
+    fn shape(&self, trace: Fingerprint) -> Option<Shape> {
+        self.entries.iter().find_map(|entries| entries.get(&trace.0).copied())
     }
 
     fn forget_older(&mut self, now: Instant) {
@@ -84,13 +84,21 @@ impl Census {
 
     /// The traces to look at now, and each host's strays. `exports` is how long an SDK may hold a span.
     pub fn due(&mut self, exports: Micros, now: Instant) -> (Vec<Fingerprint>, BTreeMap<HostId, Vec<Stray>>) {
-        let chosen = std::iter::from_fn(|| self.chosen.pop_front_if(|(came_at, _)| *came_at + exports <= now));
-        let (chosen, mut strays) = (chosen.map(|(_, trace)| trace).collect(), BTreeMap::<_, Vec<_>>::new());
+        let (mut chosen, mut strays) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let wait = exports + millis(CENSUS_MS);
+        while let Some((_, trace)) = self.repeated.pop_front_if(|(came_at, _)| *came_at + wait <= now) {
+            if let Some(shape) = self.shape(trace).filter(|_| self.shapes.len() < MOST_SHAPES)
+                && let Entry::Vacant(new) = self.shapes.entry(shape)
+            {
+                new.insert(now);
+                chosen.push(trace);
+            }
+        }
         // A proxy's span waits a further delay on its host before it counts as a request.
-        let wait = exports * 2 + millis(CENSUS_MS);
+        let wait = wait + exports;
         while let Some((came_at, host, tally)) = self.calls.pop_front_if(|(came_at, ..)| *came_at + wait <= now) {
             self.call_bytes -= charge(&tally);
-            let lacks_entry = |trace: &Fingerprint| self.entries.iter().all(|entries| !entries.contains_key(&trace.0));
+            let lacks_entry = |&trace: &Fingerprint| self.shape(trace).is_none();
             // One finding decides for all of the operation's requests.
             if let Some(Fingerprint(fingerprint)) = tally.traces.to_vec().into_iter().find(lacks_entry) {
                 let waited_ms = ((now - came_at).0 / 1000).try_into().unwrap_or(u32::MAX);

@@ -231,10 +231,22 @@ fn a_busy_entry_notices_one_call_from_a_gateway_that_is_not_new() {
             }
             rig.run(6_000);
         }
-        rig.run(1_000);
+        rig.run(2_000);
         assert_eq!(heard(&mut rig, |message| *message == ToHost::CalledFromInside(vec![77])), [told; 4]);
         assert_eq!(rig.core.stats().wide_looks, 1 + told as u64);
     }
+}
+
+/// In a fleet that has just started, every operation passes for an entry.
+#[test]
+fn traces_with_the_same_entries_get_one_look_in_whatever_order_those_come() {
+    let mut rig = fleet(&[]);
+    for turn in 0..10 {
+        (0..10).for_each(|trace| tally(&mut rig, 0, (trace + turn) % 10, false, [trace]));
+        rig.run(500);
+    }
+    rig.run(10_000);
+    assert_eq!(rig.core.stats().wide_looks, 1);
 }
 
 #[test]

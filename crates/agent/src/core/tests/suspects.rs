@@ -419,8 +419,8 @@ fn every_request_is_in_the_census_and_all_hosts_send_a_trace_to_one_coordinator(
     wanted.sort_unstable();
     assert_eq!(Vec::from_iter(entries.iter().map(|it| it.0)), wanted);
     assert_eq!(BTreeSet::from_iter(entries.iter().map(|it| it.1)).len(), LINKS);
-    let cases: [(fn(u64) -> Vec<u8>, bool); 4] = [
-        (healthy, true),
+    let cases = [
+        (healthy as fn(_) -> _, true),
         (|trace| exported(trace, SERVER, 0, 40, &[]), false),
         (|trace| exported(trace, CONSUMER, PARENT, 40, &[]), false),
         (|trace| exported(trace, SERVER, backtrail_model::trail::mark_span_id(PARENT), 40, &[]), false),
