@@ -130,3 +130,8 @@ Before the loss the coordinators computed for 68% of the time, lost 18% and were
 2. **A coordinator's CPU,** at 250 to 420 µs a trace by the machine, against a floor of 50. [Its profile is flat](the-coordinators-floor.md), so four survivors have no slack.
 3. **One late host costs every trace.** Each seal that names it is unpacked and judged again, and a fifth of the traces are reopened.
 4. **The machines.** Stolen time differed so much between runs that only the series within a run compare.
+
+## The fourth question: is it the product, or the crowding of its hosts?
+
+Every run so far put 36 hosts and their player on eight cores, and the hot hosts waited for a core as long as they ran. A real host has a machine of its own.
+So: **with 24 hosts on a machine, and the coordinators on the machines that lose least time, does the healthy storm pass, and does the failover hold?** That takes 103 machines.
