@@ -135,3 +135,7 @@ Before the loss the coordinators computed for 68% of the time, lost 18% and were
 
 Every run so far put 36 hosts and their player on eight cores, and the hot hosts waited for a core as long as they ran. A real host has a machine of its own.
 So: **with 24 hosts on a machine, and the coordinators on the machines that lose least time, does the healthy storm pass, and does the failover hold?** That takes 103 machines.
+
+## The fifth question: what lets a survivor's link carry the failover?
+
+Only real links and a real tunnel show what packets cost. So, on 66 machines, thinned: **does one frame for each round, a slower start of inherited traces, or refusing slow traces in place of their holds keep a survivor from collapsing?**

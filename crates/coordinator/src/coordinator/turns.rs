@@ -196,7 +196,8 @@ impl Coordinator {
             overdue: (self.clock.real(overdue.start), self.clock.real(overdue.end)),
             longest_in_time: DELIVERY - self.pulls.walk_time() - self.commits.median() - SILENCE,
             spare_interval: (!self.pulls.is_queue_here() && self.commits.waiting() == 0)
-                .then(|| Micros((1e6 * parts as f64 / self.pulls.per_s().max(LEAST_SPARE_PER_S)) as i64)),
+                .then(|| Micros((1e6 * parts as f64 / (self.pulls.per_s() * crate::knob::SPARE.get() as f64 / 100.0).max(LEAST_SPARE_PER_S)) as i64)),
+            holds_fill_link: self.common.fleet.len() >= 1000 && self.pulls.are_hosts_late() && self.pulls.delay() > crate::time::millis(crate::knob::SHED.get()),
             are_too_many: self.is_flooded() || self.stats.backlog as f64 > LONGEST_IN_ORDER_S * self.pulls.per_s(),
         }
     }

@@ -8,7 +8,7 @@ use super::host::Link;
 use super::outboxes::{Outbox, Outboxes};
 use super::{Fleet, Host, PHASES, Rounds};
 use crate::ids::{HostIndex, LinkId};
-use crate::time::{Instant, Micros, halved_to, millis, next_beat};
+use crate::time::{Instant, LONGEST_ROUND_INTERVAL, Micros, halved_to, millis, next_beat};
 
 /// A frame costs both ends a system call, so the flush interval grows with the links, to keep to about this many a
 /// second.
@@ -16,7 +16,10 @@ const FRAMES_PER_S: i64 = 4000;
 /// Or to this, when the coordinator is short of time.
 const FRAMES_PER_S_STRAINED: i64 = 1000;
 const MAX_FLUSH_INTERVAL: Micros = millis(100);
-const PHASE_STEP: Micros = MAX_FLUSH_INTERVAL.over(PHASES as i64);
+/// From so many links, a host gets one frame for each round. Two would double the packets, and leave the rounds' bytes to
+/// half of the time.
+const ONE_FRAME_A_ROUND_FROM: usize = 1600;
+const PHASE_STEP: Micros = LONGEST_ROUND_INTERVAL.over(PHASES as i64);
 /// Phases are flushed together only up to this many links, so that no queue in the network gets a large burst.
 const LINKS_IN_A_STEP: i64 = 128;
 /// A frame waits this long for the answer to the last one, so that a slow host or network gets fewer, larger frames.
@@ -56,7 +59,7 @@ impl Links {
 
     /// How often parts are lent. A walk waits for its frames anyway, and each turn costs a snapshot and a thread's wake-up.
     pub(crate) fn turn_interval(&self) -> Micros {
-        (self.interval / 4).max(PHASE_STEP)
+        (self.interval.min(MAX_FLUSH_INTERVAL) / 4).max(PHASE_STEP)
     }
 
     /// How often frames fall due. Waking a thread costs as much as several frames, so a small fleet's phases go together.
@@ -186,7 +189,9 @@ impl Links {
     pub(crate) fn flush(&mut self, fleet: &mut Fleet, is_strained: bool, now: Instant) {
         let before = std::mem::replace(&mut self.flushed_at, now);
         let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
-        let interval = halved_to(MAX_FLUSH_INTERVAL, self.len() as i64 * millis(1000) / per_s);
+        let is_large = self.len() >= ONE_FRAME_A_ROUND_FROM && crate::knob::BEAT.get() > 0;
+        let longest = if is_large { LONGEST_ROUND_INTERVAL } else { MAX_FLUSH_INTERVAL };
+        let interval = halved_to(longest, self.len() as i64 * millis(1000) / per_s);
         (self.interval, fleet.flush_interval) = (interval, interval);
         let lazy_interval = MAX_FLUSH_INTERVAL.max(Rounds::interval(fleet));
         for phase in 0..PHASES {

@@ -21,11 +21,17 @@ pub(super) struct Outbox {
     pub traffic: usize,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Outboxes {
     pub(super) by_host: Vec<Outbox>,
     /// By phase, the hosts whose outbox may hold something.
     pub(super) to_flush: [Vec<HostIndex>; PHASES],
+}
+
+impl Default for Outboxes {
+    fn default() -> Self {
+        Self { by_host: Vec::new(), to_flush: [const { Vec::new() }; PHASES] }
+    }
 }
 
 impl Outboxes {
