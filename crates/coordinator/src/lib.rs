@@ -43,4 +43,3 @@ pub use settings::{Following, Route, Settings};
 pub use shell::{Config, run};
 pub use stats::Stats;
 pub use trace::{Progress, Timer};
-mod knob;

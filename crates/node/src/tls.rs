@@ -40,10 +40,9 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub(crate) fn new(trust: &Trust, chain: &Chain, key: &PrivateKeyDer) -> Result<Self, rustls::Error> {
-        let server = ServerConfig::builder_with_provider(provider());
         let listener = |trust: Trust, protocol: Option<&[u8]>| {
-            let verifying =
-                server.clone().with_protocol_versions(&[&TLS13])?.with_client_cert_verifier(Arc::new(trust));
+            let server = ServerConfig::builder_with_provider(link_provider());
+            let verifying = server.with_protocol_versions(&[&TLS13])?.with_client_cert_verifier(Arc::new(trust));
             let mut config = verifying.with_single_cert(chain.clone(), key.clone_key())?;
             // A resumed session would skip the verifier.
             (config.send_tls13_tickets, config.session_storage) = (0, Arc::new(NoServerSessionStorage {}));
@@ -53,7 +52,9 @@ impl Tls {
         // A host's own folder takes its name back by asking for a renewal.
         let lenient = Trust { holders: Holders::default(), ..trust.ignoring_expiry() };
         let (links, renewals) = (listener(trust.clone(), None)?, listener(lenient, Some(RENEWAL))?);
-        let https = server.with_safe_default_protocol_versions()?.with_no_client_auth();
+        let https = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth();
         let https = Arc::new(https.with_single_cert(chain.clone(), key.clone_key())?).into();
         Ok(Self { dialer: Arc::new(dialer(trust, chain, key)?).into(), links, renewals, https })
     }
@@ -68,7 +69,7 @@ impl Tls {
 }
 
 fn dialer(trust: &Trust, chain: &Chain, key: &PrivateKeyDer) -> Result<ClientConfig, rustls::Error> {
-    let builder = ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13])?;
+    let builder = ClientConfig::builder_with_provider(link_provider()).with_protocol_versions(&[&TLS13])?;
     let verifying = builder.dangerous().with_custom_certificate_verifier(ByRole::new(trust.clone(), None)?);
     let mut config = verifying.with_client_auth_cert(chain.clone(), key.clone_key())?;
     config.resumption = Resumption::disabled();
@@ -186,8 +187,14 @@ fn provider() -> Arc<CryptoProvider> {
     let mut provider = rustls::crypto::ring::default_provider();
     // It takes ten rounds where the default takes fourteen, and is as strong as the key exchange.
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-    // The default is P-384, whose handshakes took a quarter of a coordinator's machine while agents dialled relays.
-    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    Arc::new(provider)
+}
+
+/// A listener picks P-384 whenever both ends have it, whatever their order. That takes several times the CPU of the rest of a
+/// handshake, and a failover brings thousands.
+fn link_provider() -> Arc<CryptoProvider> {
+    let mut provider = Arc::unwrap_or_clone(provider());
+    provider.kx_groups.retain(|group| group.name() == rustls::NamedGroup::X25519);
     Arc::new(provider)
 }
 

@@ -10,7 +10,7 @@ use backtrail_node::{Peer, Role, Security, Stream};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, HandshakeKind, RootCertStore};
+use rustls::{ClientConfig, HandshakeKind, NamedGroup, RootCertStore};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 fn node(cluster: &Path, role: Role, name: Option<&str>) -> Security {
@@ -155,7 +155,9 @@ async fn a_hosts_certificate_is_refused_once_it_has_been_replaced() {
 
 /// Opens two links as a coordinator that offers only this version, and would resume the first link's session.
 #[allow(deprecated, reason = "it is the provider that nodes use")]
-async fn handshakes(version: &'static rustls::SupportedProtocolVersion) -> io::Result<Vec<HandshakeKind>> {
+async fn handshakes(
+    version: &'static rustls::SupportedProtocolVersion,
+) -> io::Result<Vec<(HandshakeKind, NamedGroup)>> {
     let cluster = tempfile::tempdir().unwrap();
     let [store, _] = [Role::Store, Role::Coordinator].map(|role| node(cluster.path(), role, None));
     let (dir, mut roots) = (cluster.path().join("coordinator"), RootCertStore::empty());
@@ -172,7 +174,8 @@ async fn handshakes(version: &'static rustls::SupportedProtocolVersion) -> io::R
         let dial = async {
             let socket = tokio::net::TcpStream::connect(listener.address()).await?;
             let mut stream = dialer.connect("store.backtrail".try_into().unwrap(), socket).await?;
-            let kind = stream.get_ref().1.handshake_kind();
+            let session = stream.get_ref().1;
+            let kind = session.handshake_kind().zip(session.negotiated_key_exchange_group().map(|it| it.name()));
             // The listener's tickets, if it sends any, come before its answer to this.
             stream.shutdown().await?;
             _ = stream.read_to_end(&mut Vec::new()).await;
@@ -185,8 +188,10 @@ async fn handshakes(version: &'static rustls::SupportedProtocolVersion) -> io::R
 }
 
 #[tokio::test]
-async fn links_allow_only_tls_1_3_and_resume_no_session() {
-    assert_eq!(handshakes(&rustls::version::TLS13).await.unwrap(), [HandshakeKind::Full; 2]);
+async fn links_allow_only_tls_1_3_with_x25519_and_resume_no_session() {
+    // The dialer opens with P-384, as an earlier release does.
+    let expected = (HandshakeKind::FullWithHelloRetryRequest, NamedGroup::X25519);
+    assert_eq!(handshakes(&rustls::version::TLS13).await.unwrap(), [expected; 2]);
     let refusal = handshakes(&rustls::version::TLS12).await.unwrap_err();
     assert!(refusal.to_string().contains("ProtocolVersion"), "{refusal}");
 }

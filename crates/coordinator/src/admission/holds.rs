@@ -12,6 +12,8 @@ use crate::time::{Instant, Micros, WALK_LIMIT, millis};
 /// The bytes of one pass over a full queue. At 2,000 hosts that queue is 6 s of a coordinator's share of a storm, and
 /// renewing its pins takes under half as much as that share's roll calls.
 const MOST_BYTES: usize = 800_000_000;
+/// With so many hosts, a hold takes about as many bytes as a usual trace's pack.
+pub(crate) const HOLDS_COSTLY_FROM: usize = 1_000;
 /// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
 pub(crate) const HOLD_AFTER: Micros = WALK_LIMIT.over(2);
 pub(crate) const RENEW_HOLDS_EVERY: Micros = millis(HOLD_MS).over(3);

@@ -21,7 +21,7 @@ pub use capacity::Bottleneck;
 pub(crate) use capacity::{Arrivals, Capacity, Load};
 pub(crate) use clock::RunningClock;
 pub(crate) use commits::Commits;
-pub(crate) use holds::{HOLD_AFTER, Holds, RENEW_HOLDS_EVERY, most_held};
+pub(crate) use holds::{HOLD_AFTER, HOLDS_COSTLY_FROM, Holds, RENEW_HOLDS_EVERY, most_held};
 pub(crate) use offers::Offers;
 pub(crate) use pulls::Pulls;
 pub(crate) use queue::{Admission, Place, Queue, Seat};

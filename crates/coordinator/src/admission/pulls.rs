@@ -8,6 +8,8 @@ use crate::time::{Instant, Micros, NEVER, SILENCE, millis};
 
 /// Hosts are *late* while their round trips are this much longer than usual.
 const LATE_BY: Micros = millis(125);
+/// With a queue this long, a hold that leaves now barely pins its trace in the promised time.
+const JAMMED_AT: Micros = millis(400);
 /// A review that is this late shows that the coordinator lacks CPU, before any round trip can.
 const LATE_REVIEW: Micros = millis(100);
 /// One late period alone is a hiccup, which a loaded coordinator has every few seconds.
@@ -83,6 +85,11 @@ impl Pulls {
 
     pub(crate) fn are_hosts_late(&self) -> bool {
         self.late_periods >= LATE_PERIODS
+    }
+
+    /// Whether the busy hosts are far behind, and the quickest late too, so that the queue is here.
+    pub(crate) fn is_jammed(&self) -> bool {
+        self.are_hosts_late() && self.delay > JAMMED_AT && self.unqueued_for[1] == Micros::ZERO
     }
 
     /// Whether this coordinator's own link or CPU may lately have had a queue.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use super::Coordinator;
 use super::effects::Assumed;
+use crate::admission::HOLDS_COSTLY_FROM;
 use crate::ids::{LinkId, part_of_ticket};
 use crate::part::{Errand, Giant, Input, Part, Quota, USUAL_BYTES};
 use crate::stats::Stats;
@@ -19,7 +20,9 @@ const GIANTS_AT_ONCE: usize = 4;
 /// Slow traces begin oldest first, unless the queue holds this many seconds of them.
 const LONGEST_IN_ORDER_S: f64 = 3.0;
 
-/// Inherited traces begin early at the rate that is being pulled, or at this one. So that rate grows until a queue shows.
+/// Inherited traces begin early at this share of the rate that is being pulled, so that rate grows until a queue shows. A queue
+/// shows half a second late, and the traces that are due at once fill a link meanwhile.
+const SPARE_SHARE: f64 = 0.25;
 const LEAST_SPARE_PER_S: f64 = 20.0;
 
 /// What the coordinator keeps of a part, whether or not it is lent.
@@ -195,9 +198,10 @@ impl Coordinator {
             flooded_rank: self.capacity.flooded_rank(),
             overdue: (self.clock.real(overdue.start), self.clock.real(overdue.end)),
             longest_in_time: DELIVERY - self.pulls.walk_time() - self.commits.median() - SILENCE,
-            spare_interval: (!self.pulls.is_queue_here() && self.commits.waiting() == 0)
-                .then(|| Micros((1e6 * parts as f64 / (self.pulls.per_s() * crate::knob::SPARE.get() as f64 / 100.0).max(LEAST_SPARE_PER_S)) as i64)),
-            holds_fill_link: self.common.fleet.len() >= 1000 && self.pulls.are_hosts_late() && self.pulls.delay() > crate::time::millis(crate::knob::SHED.get()),
+            spare_interval: (!self.pulls.is_queue_here() && self.commits.waiting() == 0).then(|| {
+                Micros((1e6 * parts as f64 / (SPARE_SHARE * self.pulls.per_s()).max(LEAST_SPARE_PER_S)) as i64)
+            }),
+            would_holds_jam: self.pulls.is_jammed() && self.common.fleet.len() >= HOLDS_COSTLY_FROM,
             are_too_many: self.is_flooded() || self.stats.backlog as f64 > LONGEST_IN_ORDER_S * self.pulls.per_s(),
         }
     }

@@ -17,7 +17,7 @@ const FRAMES_PER_S: i64 = 4000;
 const FRAMES_PER_S_STRAINED: i64 = 1000;
 const MAX_FLUSH_INTERVAL: Micros = millis(100);
 /// From so many links, a host gets one frame for each round. Two would double the packets, and leave the rounds' bytes to
-/// half of the time.
+/// half of the time. See journal/a-failover-at-full-size.md.
 const ONE_FRAME_A_ROUND_FROM: usize = 1600;
 const PHASE_STEP: Micros = LONGEST_ROUND_INTERVAL.over(PHASES as i64);
 /// Phases are flushed together only up to this many links, so that no queue in the network gets a large burst.
@@ -189,8 +189,7 @@ impl Links {
     pub(crate) fn flush(&mut self, fleet: &mut Fleet, is_strained: bool, now: Instant) {
         let before = std::mem::replace(&mut self.flushed_at, now);
         let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
-        let is_large = self.len() >= ONE_FRAME_A_ROUND_FROM && crate::knob::BEAT.get() > 0;
-        let longest = if is_large { LONGEST_ROUND_INTERVAL } else { MAX_FLUSH_INTERVAL };
+        let longest = if self.len() >= ONE_FRAME_A_ROUND_FROM { LONGEST_ROUND_INTERVAL } else { MAX_FLUSH_INTERVAL };
         let interval = halved_to(longest, self.len() as i64 * millis(1000) / per_s);
         (self.interval, fleet.flush_interval) = (interval, interval);
         let lazy_interval = MAX_FLUSH_INTERVAL.max(Rounds::interval(fleet));

@@ -119,7 +119,6 @@ impl LinkIntake {
             }
             Received::Message(ToCoordinator::Offer(offer)) => {
                 read.offers += 1;
-                crate::knob::offered(&offer);
                 (part_of_trace(offer.trace, parts), Item::Offer(offer))
             }
             Received::Message(ToCoordinator::GaveUp { trace, rank }) => {

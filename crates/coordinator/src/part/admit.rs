@@ -36,7 +36,8 @@ pub(crate) struct Quota {
     pub longest_in_time: Micros,
     /// More traces wait than could all be in time.
     pub are_too_many: bool,
-    pub holds_fill_link: bool,
+    /// The link is far behind, and holds are much of its load. Those of slow traces would delay the errors' pins and every seal.
+    pub would_holds_jam: bool,
     /// While it has time to spare: how often an inherited trace may begin early.
     pub spare_interval: Option<Micros>,
 }
@@ -206,7 +207,8 @@ impl Turn<'_> {
         while let Some((seat, rank)) = self.backlog.next_to_hold(self.shared.now) {
             let Waiting { admitted, place, .. } = self.backlog[seat];
             let is_first = !admitted.is_held && !admitted.is_known_stored;
-            if is_first && ((self.quota.holds_fill_link && rank < Rank::Error) || !self.budget.holds.take(place, most_held, self.shared.now)) {
+            let would_jam = self.quota.would_holds_jam && rank < Rank::Error;
+            if is_first && (would_jam || !self.budget.holds.take(place, most_held, self.shared.now)) {
                 self.refuse_waiting(seat, RefusalReason::Overload);
             } else {
                 let renew_at = self.shared.hold(admitted.trace, rank, admitted.fired_at);

@@ -130,8 +130,6 @@ impl Driver {
     }
 
     pub(super) fn run(mut self, mut strain: Strain, workers: &Workers) {
-        std::fs::write("/proc/thread-self/comm", "decides").ok();
-        crate::knob::start();
         let rests = strain.add_thread();
         let metrics = CoreMetrics::new(&self.node.metrics);
         // The core's clock starts on a whole second of the wall clock's. Clocks that differ cost the agents only CPU.

@@ -122,7 +122,6 @@ impl Link {
             self.ponged_at = Instant::now();
             messages.push(ToAgent::Pong);
         }
-        crate::knob::sent(&messages);
         let waker = std::mem::replace(&mut self.waker, Waker::noop().clone());
         let written = SCRATCH.with_borrow_mut(|Scratch { codec, bytes, .. }| {
             bytes.clear();

@@ -17,6 +17,7 @@ mod headlines;
 mod history;
 mod inventory;
 mod known_issues;
+mod large_fleets;
 mod lateness;
 mod lending;
 mod limits;
