@@ -20,8 +20,8 @@ const GIANTS_AT_ONCE: usize = 4;
 /// Slow traces begin oldest first, unless the queue holds this many seconds of them.
 const LONGEST_IN_ORDER_S: f64 = 3.0;
 
-/// Inherited traces begin early at this share of the rate that is being pulled, so that rate grows until a queue shows. A queue
-/// shows half a second late, and the traces that are due at once fill a link meanwhile.
+/// Inherited traces begin early at the rate that is being pulled, or at the least rate. So that rate grows until a queue shows.
+/// A large fleet's roll calls would fill the link before then, so its traces begin at this share of that rate.
 const SPARE_SHARE: f64 = 0.25;
 const LEAST_SPARE_PER_S: f64 = 20.0;
 
@@ -189,6 +189,8 @@ impl Coordinator {
         let (parts, settings) = (self.parts.len(), &self.common.settings);
         let overdue = self.capacity.overdue(self.clock.running(self.common.now));
         let limit_bytes = (settings.memory / 2).min(self.pulls.window() * USUAL_BYTES);
+        let is_large = self.common.fleet.len() >= HOLDS_COSTLY_FROM;
+        let spare_per_s = self.pulls.per_s() * if is_large { SPARE_SHARE } else { 1.0 };
         Quota {
             bulk_bytes: (limit_bytes / 2 / parts.min(GIANTS_AT_ONCE) as u64).clamp(1, settings.memory / 8),
             most_walking: self.pulls.window().div_ceil(parts as u64),
@@ -198,10 +200,9 @@ impl Coordinator {
             flooded_rank: self.capacity.flooded_rank(),
             overdue: (self.clock.real(overdue.start), self.clock.real(overdue.end)),
             longest_in_time: DELIVERY - self.pulls.walk_time() - self.commits.median() - SILENCE,
-            spare_interval: (!self.pulls.is_queue_here() && self.commits.waiting() == 0).then(|| {
-                Micros((1e6 * parts as f64 / (SPARE_SHARE * self.pulls.per_s()).max(LEAST_SPARE_PER_S)) as i64)
-            }),
-            would_holds_jam: self.pulls.is_jammed() && self.common.fleet.len() >= HOLDS_COSTLY_FROM,
+            spare_interval: (!self.pulls.is_queue_here() && self.commits.waiting() == 0)
+                .then(|| Micros((1e6 * parts as f64 / spare_per_s.max(LEAST_SPARE_PER_S)) as i64)),
+            would_holds_jam: is_large && self.pulls.is_jammed(),
             are_too_many: self.is_flooded() || self.stats.backlog as f64 > LONGEST_IN_ORDER_S * self.pulls.per_s(),
         }
     }

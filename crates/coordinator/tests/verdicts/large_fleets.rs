@@ -12,12 +12,12 @@ fn a_busy_host_of_a_large_fleet_gets_one_frame_for_each_round() {
     let frames_in_2_s = |hosts| {
         let mut rig = Rig::new(hosts);
         rig.run(400);
-        let before = rig.hosts[7].deliveries.len();
+        let before = rig.hosts[7].frames_heard;
         for trace in 1..=40 {
             flood_of(&mut rig, Class::Error, 0, trace..=trace);
             rig.run(45);
         }
-        rig.hosts[7].deliveries.len() - before
+        rig.hosts[7].frames_heard - before
     };
     let (smaller, large) = (frames_in_2_s(1_500), frames_in_2_s(1_600));
     assert!(smaller >= 18 && (9..=11).contains(&large), "{smaller} and {large}");

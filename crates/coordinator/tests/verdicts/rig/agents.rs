@@ -96,6 +96,7 @@ pub struct Host {
     /// The visits that its agent knows to be a queue's deliveries.
     pub deliveries: Vec<u64>,
     pub is_powering_off: bool,
+    pub frames_heard: usize,
     pub rolls_heard: usize,
     /// The time from which the last of those asked.
     pub since_heard_ms: Option<u64>,

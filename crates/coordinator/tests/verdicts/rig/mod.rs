@@ -197,6 +197,7 @@ impl Rig {
                     (host.filter(|&host| !self.hosts[host].is_paused), action)
                 {
                     let due_ms = self.now_ms + self.hosts[host].delay_ms;
+                    self.hosts[host].frames_heard += 1;
                     self.hosts[host].unread.extend(messages.into_iter().map(|message| (due_ms, message)));
                 }
             }
