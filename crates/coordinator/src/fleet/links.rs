@@ -19,7 +19,7 @@ const MAX_FLUSH_INTERVAL: Micros = millis(100);
 /// From so many links, a host gets one frame for each round. Two would double the packets, and leave the rounds' bytes to
 /// half of the time. See journal/a-failover-at-full-size.md.
 const ONE_FRAME_A_ROUND_FROM: usize = 1600;
-const PHASE_STEP: Micros = LONGEST_ROUND_INTERVAL.over(PHASES as i64);
+const PHASE_STEP: Micros = MAX_FLUSH_INTERVAL.over(PHASES as i64);
 /// Phases are flushed together only up to this many links, so that no queue in the network gets a large burst.
 const LINKS_IN_A_STEP: i64 = 128;
 /// A frame waits this long for the answer to the last one, so that a slow host or network gets fewer, larger frames.
@@ -194,7 +194,7 @@ impl Links {
         (self.interval, fleet.flush_interval) = (interval, interval);
         let lazy_interval = MAX_FLUSH_INTERVAL.max(Rounds::interval(fleet));
         for phase in 0..PHASES {
-            let offset = phase as i64 * PHASE_STEP % interval.max(PHASE_STEP);
+            let offset = phase as i64 * longest.over(PHASES as i64) % interval.max(PHASE_STEP);
             let is_due = |period| next_beat(before - offset, period) <= now - offset;
             if is_due(interval) {
                 self.flush_phase(phase, is_due(lazy_interval), fleet, now);

@@ -48,7 +48,7 @@ use crate::time::{DEADLINE, Instant, LAST_CALL, Micros, SILENCE, millis};
 
 /// Hosts get their frames at this many moments of the flush interval, chosen by their ID. So an agent wakes once for all
 /// its coordinators, and no queue in the network gets a whole fleet's frames at once.
-const PHASES: usize = 64;
+const PHASES: usize = 32;
 /// A host is silent only once it has taken this many times as long as the quickest quarter of the fleet.
 const OUTLIER: i64 = 4;
 /// A quicker answer is prompt.

@@ -21,17 +21,11 @@ pub(super) struct Outbox {
     pub traffic: usize,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Outboxes {
     pub(super) by_host: Vec<Outbox>,
     /// By phase, the hosts whose outbox may hold something.
     pub(super) to_flush: [Vec<HostIndex>; PHASES],
-}
-
-impl Default for Outboxes {
-    fn default() -> Self {
-        Self { by_host: Vec::new(), to_flush: [const { Vec::new() }; PHASES] }
-    }
 }
 
 impl Outboxes {
