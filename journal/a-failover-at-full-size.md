@@ -52,3 +52,33 @@ The price is that a busy heir leaves a dead coordinator's errors on their hosts 
 
 **No healthy tier has tested this at full size.** In [the one run that reached its fault](where-the-time-goes.md#the-third-question-does-the-failover-hold-without-notes), the tier was already shedding. The heir that I read then held at most 2,600 traces a second in the ten seconds after the loss, against 55,800.
 Its round trip rose to 0.8 s, against 2 s, and it kept storing. But it had inherited fewer traces, so that is no fair comparison.
+
+## A healthy tier collapsed all the same
+
+A later run of 04577e78 reached its fault in health, thinned, on coordinators that lost 0 to 15% of their time. **It left 40% of the traces whole, and refused 493,000 error triggers.**
+Before the fault each coordinator's tunnel was 90% busy, with 57,000 packets and 212 MB a second. A survivor needs half as many bytes again.
+
+| Second | Stored | Roll calls | Holds | MB/s for agents | Round trip, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 17,500 | 17,500 | 0 | 161 | 87 |
+| 1 | 4,400 | 41,100 | 15,000 | 352 | 661 |
+| 3 | 1,800 | 10,300 | 19,600 | 303 | 2,288 |
+| 5 | 2,100 | 70 | 18,200 | 237 | 1,328 |
+
+The window on pulls closed as it should. But every trace that it kept waiting needed a hold, so the link stayed full while nothing was stored. At a round trip over 0.7 s, agents also took the survivors for silent, and dialled relays.
+
+| Change | What it gained | How that is known |
+| --- | --- | --- |
+| One frame for each round, from 1,600 links | 34,000 packets a second against 57,000, and the tunnel 66% busy against 90%. Survivors then sent up to 415 MB/s, and good machines stored 22,000 traces a second each. | The seconds before the fault, on other machines |
+| A jammed link carries no first hold of a slow trace | Holds took at most 81 MB/s and mostly under 30, against 70 to 200 in a run without it. No error was refused, against 276,000 triggers. | One run each on the same machines. The run without it had a coordinator that lost 56% of its time, so the two do not compare well. |
+| Inherited traces begin early at a quarter of the rate | Roll calls peaked at 25,000 in the first seconds, against 41,000. | Not run alone |
+| **All three** | **81% whole, and 96% of the errors; 330,000 slow traces refused** | One run, in which two store nodes lost half of their time and one survivor up to 44% |
+| Links offer only X25519 | P-384 had about 6% of a survivor's machine in the five seconds after the loss. | A profile |
+
+The price of the longer beat is a slower walk, which the wait for a first export hides, and 0.3 s more for the closing round and the offer.
+
+**Wrong guesses.**
+
+- I had put X25519 first among the key exchanges, and written that links used it. rustls picks the strongest group that both ends have, whatever their order. No test asked which was chosen. One does now.
+- I expected a second beat to cost only packets. It also left the rounds' bytes to every other beat, so the link had to carry twice their mean rate.
+- I first doubled the number of phases, which only reorders a small fleet's frames. That made 19 of 2,483 traces late in one of the simulator's twelve failovers with a third to spare. The phases are as they were, but that margin is thin.
