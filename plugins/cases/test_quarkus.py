@@ -28,6 +28,7 @@ WAYS = {
     "short body": (HTTP1, "short", {"failed"}),
     "HTTP/2 short body": (HTTP2, "short", {"failed"}),
     "panic in the body": (Fetch, "break", {"failed"}),
+    "panic in the body of a bare route": (Fetch, "break-route", {"failed"}),
     "closes unanswered": (Fetch, "drop", {"failed"}),
     "resets": (Fetch, "reset", {"failed"}),
     "HTTP/2 reset": (HTTP2, "reset", {"aborted"}),

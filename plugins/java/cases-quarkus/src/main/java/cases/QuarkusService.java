@@ -18,6 +18,7 @@ import jakarta.ws.rs.core.MediaType;
 import jakarta.ws.rs.core.Response;
 import jakarta.ws.rs.core.StreamingOutput;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /** Some plans are resources, and some are bare routes. */
 @Singleton
@@ -48,6 +49,10 @@ public class QuarkusService {
                         .setChunked(true)
                         .write(".")
                         .onComplete(sent -> at.response().reset(INTERNAL_ERROR)));
+        router.route("/break-route").handler(at -> {
+            at.response().setChunked(true).write(".");
+            throw new IllegalStateException("out of parcels");
+        });
         router.route("/copy")
                 .handler(at ->
                         at.response().putHeader("backtrail-trail", "copied").end());
@@ -94,7 +99,9 @@ public class QuarkusService {
     public StreamingOutput endless() {
         return body -> {
             while (true) {
-                body.write(new byte[1 << 16]);
+                body.write(new byte[1 << 14]);
+                // While the event loop lacks a core, nothing holds a writer back, and it runs out of memory.
+                LockSupport.parkNanos(10_000_000);
             }
         };
     }

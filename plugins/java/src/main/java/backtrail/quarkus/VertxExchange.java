@@ -5,10 +5,13 @@ import backtrail.internal.Replies;
 import backtrail.internal.Response;
 import backtrail.javaagent.Bodies;
 import io.opentelemetry.context.Context;
+import io.vertx.core.VertxException;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.StreamResetException;
+import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
 import java.util.OptionalInt;
 
 /** How much of a response is written, and which side ended it. Quarkus's span shows neither. */
@@ -26,6 +29,8 @@ final class VertxExchange implements Response {
     private volatile long declared = -1;
 
     private volatile boolean wasReset;
+    /** The side to blame for a failure amid the body, or null. */
+    private volatile String brokenBy;
 
     private VertxExchange(RoutingContext at) {
         response = at.response();
@@ -34,8 +39,15 @@ final class VertxExchange implements Response {
     }
 
     static void watchAll(Object router) {
-        ((Router) router).route().order(Integer.MIN_VALUE).handler(at -> {
+        Route all = ((Router) router).route().order(Integer.MIN_VALUE);
+        all.handler(at -> {
             watch(at);
+            at.next();
+        });
+        all.failureHandler(at -> {
+            if (at.data().get(KEY) instanceof VertxExchange exchange) {
+                exchange.noteFailure(at.failure());
+            }
             at.next();
         });
     }
@@ -46,6 +58,14 @@ final class VertxExchange implements Response {
         Replies.prepare(exchange.request, exchange);
         at.addHeadersEndHandler(nothing -> exchange.begin());
         at.addEndHandler(end -> exchange.wasReset |= end.cause() instanceof StreamResetException);
+    }
+
+    /** Quarkus ends such a response as if it were whole. The cause may be null. */
+    private void noteFailure(Throwable cause) {
+        if (hasBegun() && !response.ended()) {
+            // A write to a client that has left fails in these ways too.
+            brokenBy = cause instanceof IOException || cause instanceof VertxException ? Ending.UNKNOWN : Ending.SERVER;
+        }
     }
 
     private void begin() {
@@ -88,6 +108,7 @@ final class VertxExchange implements Response {
     @Override
     public String ending() {
         String side = wasReset ? Ending.CLIENT : closer == null ? null : closer.ending();
+        side = side == null ? brokenBy : side;
         if (side == null) {
             return response.ended() ? null : Ending.UNKNOWN;
         }
