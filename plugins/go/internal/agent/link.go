@@ -163,7 +163,6 @@ func (link *Link) meetAgent(ctx context.Context) error {
 		return cmp.Or(err, errStranger)
 	}
 	link.introduced = time.Now()
-	link.outbox.express.address.Store(&address)
 	reachable := ""
 	for _, folder := range []string{introduction.Rings, link.folder} {
 		if id := identify(folder); id != "" && id == introduction.RingsID {
@@ -171,6 +170,10 @@ func (link *Link) meetAgent(ctx context.Context) error {
 		}
 	}
 	link.attach(State{Crumb: introduction.Crumb, Key: parseKey(introduction.Key)}, reachable)
+	if link.State().Outlet == link.outbox {
+		// A failure that was posted while the spool was being made would mark the host as having an exporter.
+		link.outbox.express.address.Store(&address)
+	}
 	reason := link.unfit.Load()
 	if reason == nil && link.State().Outlet == link.outbox {
 		reason = new("this process cannot write to " + introduction.Rings)

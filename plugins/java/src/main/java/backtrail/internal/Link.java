@@ -157,7 +157,6 @@ final class Link {
             throw new AgentClient.Stranger();
         }
         askAgainNs = System.nanoTime() + INTRODUCTION_LIFE_NS;
-        express.open();
         Path rings = Path.of(introduction.getOrDefault("rings", ""));
         String id = introduction.getOrDefault("rings_id", "");
         Outlet outlet = Stream.of(folder, rings)
@@ -166,6 +165,8 @@ final class Link {
                 .map(path -> outletIn(path, true))
                 .orElse(outbox);
         if (outlet == outbox) {
+            // A failure that was posted while the spool was being made would mark the host as having an exporter.
+            express.open();
             outbox.takeBack();
         }
         if (!state.delivers() && spools.containsKey(folder) && spools.get(folder) != outlet) {
