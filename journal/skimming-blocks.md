@@ -49,6 +49,7 @@ In memory, under Valgrind, for `request.id^=z` with 19 traces in a block:
 | Skimming, with strings left where they are in the text | 110 |
 
 Opening a whole block, as reads by ID and the term index do, went from 117,000 to 99,000, and from 157,000 to 148,000 with five traces in a block.
+In time, that was from 11 or 12 µs to 10 or 11, and from 17 or 18 to 16 or 18.
 
 A relation now sorts a trace's spans only if both its sides have a span. With skimming, `{kind = internal} > {kind = client}` went from 17 or 18 µs to 12 or 14 in memory.
 Reading whole packs was not timed alone. In memory the other changes gain 10 to 25%, so I take it to be the rest.
