@@ -16,7 +16,7 @@ use crate::{block_of, check_index, packed, test};
 const INTEGERS: [i64; 9] = [i64::MIN, -(1 << 53) - 1, -1, 0, 128, (1 << 24) + 1, 1 << 53, (1 << 53) + 1, i64::MAX];
 const DOUBLES: [f64; 10] = [f64::NAN, f64::NEG_INFINITY, -1e300, -1e-50, -0.0, 5e-324, 0.1, 128.0, 1e19, f64::INFINITY];
 /// Runs of 16 or more hex digits are stored packed, after any constant start.
-const TEXTS: [&str; 14] = [
+const TEXTS: [&str; 15] = [
     "-0",
     "+128",
     ".1",
@@ -28,6 +28,7 @@ const TEXTS: [&str; 14] = [
     "-9007199254740993",
     "000000000000000000000128",
     "1000000000000000000000e10",
+    "1000000000e0000000000010",
     "0.10000000000000000000001",
     "123456789012345678901234567890123456789012345",
     "12345678-1234-1234-1234-123456789012",
