@@ -52,6 +52,9 @@ The census has a price. One request from inside the fleet in five minutes now en
 | Looks at all hosts for a request | 0.41 and 0.55 | 0.29 and 0.31 |
 | A survived error against a stored trace: CPU; bytes | 0.12 and 0.14; 0.08 | 0.06 and 0.07; 0.07 |
 
+I first chose a trace as soon as its set of entries was new. In a cold fleet every operation passes for an entry, so each subset of the twelve got a look. The census now waits for the whole set, which alone took that 0.55 to 0.43.
+An agent's CPU for a stock span was not measured again, and neither was the census above 1,000 requests a second.
+
 The short run misses its 2% with or without the change. Its 5,700 healthy requests give a standard error of 0.18%, and the gate has less room than that. `storm-mixed` passed, with 0.97% stored.
 
 ## What no rule can end
