@@ -19,6 +19,20 @@ Twenty places in the coordinator ask a gap's reason in order to know what can cl
 The first draft treated `late` as one waiting state. By reading, that would have judged a stock host's trace again without end, and stored an extra revision whenever a deadline cut off records of a stored trace.
 So `Gap::broad_reason` gives the former reason, and all waiting goes by that. The same function words a gap for a cluster that is still at version 11. No deadline and no count of revisions moved.
 
+## A coordinator that may be the late one
+
+Nine of 500 slow seeds, from 950000000, still had an untrue gap. The first guess was too little patience. But in most of the failures that were read the host was a bystander, whose silence had only one word: the cause `unreachable`. In another, a narrow link delivered nothing to one live host for 12 s, which no wait within the deadline covers.
+
+So `late` is now a cause too, and one function words both. A host with a link is `late` if it is being heard, or if the coordinator has been congested throughout its silence. A first draft took any congestion during it, which let one hiccup excuse a dead host for 30 s. The second clause does not apply in a storm, where it would call a dead zone `late` until its links close. No wait changed.
+
+| Slow seeds without notes | Failed | With an untrue `unreachable` |
+| --- | --- | --- |
+| Those 500, before | 9 | 7 or more |
+| Those 500, after | 0 | 0 |
+| 1,500 fresh ones, from 972000000 | 5, which all failed before too | 0 |
+
+The last two rows are of the first draft. The final rule was run on seven of the failing seeds.
+
 ## Refused spans
 
 A span with no token and no signed trail left no gap, since marking its ID as evicted let a stranger fill the filter and cast doubt on every trace.

@@ -8,7 +8,7 @@ All four have one cause. The start of a host's time in the fleet was known to th
 
 A stay begins when a coordinator first welcomes the host. That date reaches the store, whoever survives to carry it. Every watch that overlaps the stay gets the host's answer or its gap.
 
-The store has one cursor for each host: the time from which it was in the roster or in a *late stay*. An earlier date moves the cursor, and the difference becomes a numbered late stay. Coordinators read the seals of that time back from the store, so the rule is the same for a live sealer, for an heir, and for a cut of any length.
+The store knows for each host the times in which it was neither in the roster nor in a *late stay*. The part of a told stay that falls in such a time becomes a numbered late stay. Coordinators read the seals of that time back from the store, so the rule is the same for a live sealer, for an heir, and for a cut of any length.
 [The coordinator's README](../crates/coordinator/README.md#a-host-that-joins-while-the-store-is-away) has the steps. `Hello::unlisted_ms`, the day's list of dropped rounds, rulings on runs of rounds, and the coordinator's own adoption of kept hosts are gone.
 
 | Option | Verdict |
@@ -51,15 +51,25 @@ An heir reads seals by time, so it never saw a trace that had been `running` for
 | Agents list their old visits in each status | Rejected. A deadlocked host would put 64 KB into the fleet's log each time. |
 | A coordinator tells the fleet's group when a visit has run for a minute, and when it ends | Chosen. Each heir gets the list once. An end that another coordinator seals may stay listed, which costs one revisit when the pool is lost. |
 
-## A goodbye is dated by its arrival
+## A goodbye carries its date
 
-The store dropped each stay that began before the host last left, as a stale keeper's. But it dates a departure when the goodbye reaches it, which can be after the stay's start in two histories:
+The store first had one cursor for each host, and dated a departure by its arrival. It dropped each stay that began before then, as a stale keeper's. That lost the second stay of a host that said goodbye while the store was down, and joined again in a zone that was cut off: with real processes, five of five traces stayed `complete` without its visit. An exception for the roster's own pool mended that only if a coordinator registered the host again.
 
-1. A host joins and leaves in a zone that is cut off. Its coordinator sends the goodbye and the stay in one sync, and the store applies the goodbye first.
-2. A host says goodbye while the store is down, and joins again in a zone that is cut off. With real processes, five of five traces stayed `complete` without its visit after the cut.
+Now a goodbye has the time at which its host said it, and a told stay has the last time at which the host was seen. The later word holds, as it already did among keepers.
 
-Such a stay now moves the cursor if it is of the roster's own pool, though it still brings back no host. The price is a needless late stay when a keeper returns after the same pool has left and joined again.
-If only keepers know of the second history, the stay is still dropped. Ending that needs a goodbye that carries its own date.
+| Option | Verdict |
+| --- | --- |
+| Number each stay by the pool's status sequence | Rejected. It orders the stays of one pool only, so a reboot would still need dates. |
+| Date the goodbye, and keep one cursor | Rejected by reading. If the second goodbye also comes before the keeper's word, the stay lies after the cursor and is dropped. |
+| Date the goodbye, and keep each host's last eight unlisted times | Chosen. It takes away the exception, and no stay is dropped for its age. |
+
+`store/src/fleet/stays/model.rs` plays every order of five words about two stays on the store's own logic. With undated goodbyes it finds a dropped stay. It does not model coordinators, which needed three changes:
+
+- A coordinator whose goodbye the store ignores had stopped asking the host. It now reads its own seals since that goodbye back.
+- Having met the host in an earlier stay no longer excuses a coordinator from a late stay. The first draft forgot the meeting too often, and gave a needless gap to a host that joined and left in one outage.
+- A coordinator that missed the goodbye took the host's return for the same stay, and gave it to no keeper. Now any link that opens while the store is away may begin a stay. Only a link that has answered counts, since a paused coordinator can read a `Hello` from a host that has left since.
+
+Dates are lower bounds, and each hop makes one earlier by up to a round trip. A return that is quicker than that error would pass for the old stay. A link that opens within that error before a goodbye can keep the host in the roster, as a silent one. Neither was seen.
 
 ## Not measured
 

@@ -124,7 +124,7 @@ def _was_silent(facts: Facts, who: str, begin: float, end: float) -> bool:
 
 def _is_cause(facts: Facts, case: Case, body: Body, cause: str | None, host: str) -> bool:
     match cause:
-        case "unreachable":
+        case "unreachable" | "late":
             return _was_silent(facts, host, case.fired, body.stored_at)
         case "joined":
             absences = facts.timeline.outside(host, _seeming_start(facts, case, body), body.stored_at)

@@ -55,7 +55,7 @@ impl Cohort {
 impl Gap {
     /// Its host, if nothing names that host and it only failed to answer a roll call.
     pub fn silent_bystander(&self) -> Option<HostId> {
-        self.host.as_deref().filter(|_| self.cause == Some(Doubt::Unreachable)).map(HostId::of)
+        self.host.as_deref().filter(|_| self.broad_cause() == Some(Doubt::Unreachable)).map(HostId::of)
     }
 }
 
@@ -78,7 +78,7 @@ impl Change {
                 let is_loss = |it| matches!(it, GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable);
                 // A host that is known to lack a part needs no doubt beside that.
                 if !gaps.iter().any(|other| *other == gap || is_its(other) && is_loss(other.broad_reason())) {
-                    gaps.retain(|other| !(is_its(other) && other.cause == cause));
+                    gaps.retain(|other| !(is_its(other) && other.broad_cause() == cause));
                     gaps.insert(gaps.partition_point(|other| *other < gap), gap);
                 }
             }

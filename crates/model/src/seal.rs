@@ -82,11 +82,14 @@ pub enum Doubt {
     NoCounts,
     /// The host's first known pool is younger than the request, and nothing shows whether it had one before.
     Joined,
+    /// The host had not answered, and it is being heard or the coordinator may be the late one. Only a seal's own gaps have this
+    /// cause, from version 12 on.
+    Late,
 }
 
 impl Doubt {
     pub fn name(self) -> &'static str {
-        ["unreachable", "crashed", "evicted", "no_counts", "joined"][self as usize]
+        ["unreachable", "crashed", "evicted", "no_counts", "joined", "late"][self as usize]
     }
 
     /// Whether records may be gone, and not only out of reach.
@@ -130,9 +133,14 @@ impl Gap {
         }
     }
 
+    /// The same for its cause.
+    pub fn broad_cause(&self) -> Option<Doubt> {
+        self.cause.map(|cause| if cause == Doubt::Late { Doubt::Unreachable } else { cause })
+    }
+
     /// Whether it is for a host that had not answered, so that the host's return can close it or give it a better reason.
     pub fn awaits_host(&self) -> bool {
-        self.broad_reason() == GapReason::Unreachable || self.cause == Some(Doubt::Unreachable)
+        self.broad_reason() == GapReason::Unreachable || self.broad_cause() == Some(Doubt::Unreachable)
     }
 }
 

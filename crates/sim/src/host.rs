@@ -25,6 +25,10 @@ pub struct Host {
     pub last_pool: Option<(Epoch, Lineage)>,
     /// Likewise, the stays that it keeps for coordinators.
     pub kept_stays: Vec<u8>,
+    /// It has neither `--host-key-dir` nor `--tls-dir`, so its lineage file is lost with the pool, and its absence shows nothing.
+    pub keeps_lineage_beside_pool: bool,
+    /// Its frames carry checkpoints. The oracle does not expect the triggers that those cause, so only scripts set it.
+    pub sends_checkpoints: bool,
     pub wake: Time,
     pub paused_until: Time,
     /// Its agent is not started again before this time.
@@ -65,6 +69,8 @@ impl Host {
             pool: None,
             last_pool: None,
             kept_stays: Vec::new(),
+            keeps_lineage_beside_pool: false,
+            sends_checkpoints: false,
             wake: NEVER,
             paused_until: 0,
             down_until: 0,
@@ -93,7 +99,10 @@ impl Host {
         let mut agent = Agent::open(settings, self.pool.take().unwrap_or_else(fresh), clocks(machine, now));
         assert_eq!(agent.epoch(), machine.epoch, "an agent keeps the pool that it left");
         let follows = |(epoch, lineage)| if epoch == machine.epoch { lineage } else { Lineage::Lost(epoch) };
-        let lineage = self.last_pool.map_or(Lineage::Unbroken, follows);
+        let lineage = match self.keeps_lineage_beside_pool {
+            true => Lineage::Unknown,
+            false => self.last_pool.map_or(Lineage::Unbroken, follows),
+        };
         self.last_pool = Some((machine.epoch, lineage));
         agent.set_lineage(lineage);
         agent.restore_stays(&self.kept_stays, clocks(machine, now));

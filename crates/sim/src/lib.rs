@@ -15,6 +15,8 @@ mod host;
 mod network;
 mod oracle;
 #[cfg(test)]
+mod outage_tests;
+#[cfg(test)]
 mod overload_tests;
 #[cfg(test)]
 mod own_word_tests;

@@ -161,10 +161,7 @@ impl Fleet {
         sync.registered.iter().for_each(|info| self.register(info));
         sync.statuses.iter().for_each(|report| self.report(report, sync.keeps_removals));
         sync.unregistered_pools.iter().for_each(|&origin| self.note_if_unregistered(origin));
-        for &id in &sync.departed {
-            self.deregister(id);
-            self.hosts.entry(id).and_modify(|host| host.has_left_for_good = sync.left_for_good.contains(&id));
-        }
+        sync.departed.iter().for_each(|&id| self.take_goodbye(id, sync));
         sync.stays.iter().for_each(|stay| self.take_stay(stay));
         sync.settled_stays.iter().for_each(|(number, sealers)| self.late_stays.settle(*number, sealers));
         self.running.change(&sync.running, self.clock_ms);
@@ -180,10 +177,12 @@ impl Fleet {
         }
     }
 
-    /// Returns whether the host was in the fleet. This moment dates its departure, since its last report may not have come.
-    fn deregister(&mut self, id: HostId) -> bool {
+    /// Returns whether the host was in the fleet. The roster dates its departure by this moment, since its last report may not
+    /// have come.
+    fn deregister(&mut self, id: HostId, left_unix_ms: u64) -> bool {
         let Some(host) = self.hosts.get_mut(&id).filter(|host| !host.deregistered) else { return false };
-        (host.deregistered, host.heard_clock_ms, host.stay.left_unix_ms) = (true, self.clock_ms, self.synced_unix_ms);
+        (host.deregistered, host.heard_clock_ms) = (true, self.clock_ms);
+        host.stay.end(left_unix_ms);
         self.roster_changes += 1;
         true
     }
@@ -195,8 +194,8 @@ impl Fleet {
         self.take_out(id, unix_ms);
     }
 
-    fn take_out(&mut self, id: HostId, unix_ms: u64) {
-        let is_in_fleet = self.deregister(id);
+    fn take_out(&mut self, id: HostId, left_unix_ms: u64) {
+        let (is_in_fleet, unix_ms) = (self.deregister(id, left_unix_ms), self.synced_unix_ms);
         if let Some(host) = self.hosts.get_mut(&id).filter(|_| is_in_fleet) {
             match std::mem::replace(&mut host.expired, true) {
                 true => self.books.prolong((id, host.info.epoch), unix_ms),

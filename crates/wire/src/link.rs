@@ -177,7 +177,7 @@ pub struct Hello {
     /// It has never had [`ToAgent::Rules`], and sends no offer and no record until it does, even if those are empty.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub awaits_rules: bool,
-    /// It knows [`RollCall::noted_holds`].
+    /// It knows [`RollCall::noted_holds`], and notes a running visit again.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub takes_noted_holds: bool,
 }

@@ -51,4 +51,7 @@ pub struct Notes {
     pub forgot_at_ms: Option<u64>,
     /// The host may have forgotten a trace before it could note it.
     pub may_lack_some: bool,
+    /// Traces with a visit that has long been running. They have no new record, so they concern no watch.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub running: Fingerprints,
 }

@@ -22,7 +22,7 @@ pub struct KeptStay {
     pub info: HostInfo,
     /// It has said goodbye.
     pub has_left: bool,
-    /// When a coordinator saw that the two fields above had these values. The later word holds.
+    /// No later than a moment at which the two fields above had these values. The later word holds.
     pub seen_at_ms: i64,
     /// No later than the stay began.
     pub began_at_ms: i64,
@@ -41,6 +41,8 @@ pub struct ToldStay {
     /// The coordinator hears the host, so the others soon will.
     pub is_heard: bool,
     pub began_unix_ms: u64,
+    /// As in [`KeptStay::seen_at_ms`].
+    pub seen_unix_ms: u64,
 }
 
 /// The part of a stay that came before the roster had it.

@@ -176,6 +176,9 @@ pub struct Sync {
     /// Visits that have long been running, and those of them that no longer are, in order.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub running: Vec<(RunningVisit, bool)>,
+    /// No later than each host of `departed` said its goodbye. A goodbye ends only a stay that began before then.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub departed_unix_ms: Vec<(HostId, u64)>,
     /// It travels beside the rest, and is left out of the fleet's log.
     #[serde(skip)]
     pub vitals: Vitals,

@@ -1,4 +1,6 @@
 //! Notes: telling a coordinator which traces of its slots are here, so that its roll calls can leave out the rest.
+//!
+//! A coordinator remembers a note for a little over a minute. So a trace is noted again for as long as one of its visits runs.
 
 use backtrail_model::Slot;
 use backtrail_wire::fingerprints::Fingerprints;
@@ -11,6 +13,9 @@ use crate::pool::recent::Mark;
 
 /// Notes leave with each answer to a frame, and by themselves after this long. It delays the pin of late work.
 const LONGEST_WAIT_MS: u64 = 250;
+/// Running visits are noted again this often, once they have run for [`LONG_VISIT_MS`].
+const RENEWAL_MS: u64 = 30_000;
+const LONG_VISIT_MS: u64 = 10_000;
 /// An heir reads notes once a second, and then needs a round trip to pin what they show.
 const LOOK_WAIT_MS: u64 = 1_500;
 /// For a new link to a follower, or for its heir.
@@ -21,6 +26,8 @@ const HEIR_WAIT_MS: u64 = 10_000;
 pub struct Follower {
     /// With the point up to which they have been noted.
     slots: Option<(Slots, Mark)>,
+    /// When the running visits are next noted.
+    renewal_ms: u64,
     /// As it was last told.
     forgot_at_ms: Option<u64>,
     /// The pool's next extent at the link's last answer.
@@ -33,7 +40,16 @@ impl Agent {
         let (known, _) = self.links[link].follower.slots.take().unwrap_or_default();
         let is_new = |slot| slots.contains(slot) && !known.contains(slot);
         self.push_notes(link, notes_of(self.pool.hashes_since(since_ms), is_new), since_ms);
+        self.links[link].follower.renewal_ms = self.now.ms;
         self.links[link].follower.slots = (!slots.is_empty()).then(|| (slots, self.pool.mark(self.now.ms)));
+    }
+
+    /// The traces with a visit that may have been running for long.
+    fn running_hashes(&self) -> impl Iterator<Item = u64> {
+        let tracked = self.visits.unended_since(self.now.ms.saturating_sub(LONG_VISIT_MS));
+        // Only the pool has a visit that found the table full.
+        let untracked = self.visits.untracked_since_ms.values().min().map(|&ms| self.pool.hashes_since(ms));
+        tracked.map(|trace| self.settings.key.hash(trace)).chain(untracked.into_iter().flatten())
     }
 
     /// Call it before the link is sent pieces or answers.
@@ -45,11 +61,27 @@ impl Agent {
         if is_answering || has_forgotten || self.now.ms >= mark.ms + LONGEST_WAIT_MS {
             self.send_notes(place);
         }
+        self.renew_notes_if_due(place);
+    }
+
+    fn renew_notes_if_due(&mut self, link: usize) {
+        let Follower { slots: Some((slots, _)), renewal_ms, forgot_at_ms, .. } = &self.links[link].follower else {
+            return;
+        };
+        if self.now.ms >= *renewal_ms {
+            let running = notes_of(self.running_hashes(), |slot| slots.contains(slot));
+            let notes =
+                (!running.is_empty()).then(|| Notes { running, forgot_at_ms: *forgot_at_ms, ..Notes::default() });
+            self.links[link].out.extend(notes.map(ToCoordinator::Notes));
+            self.links[link].follower.renewal_ms = self.now.ms + RENEWAL_MS;
+        }
     }
 
     pub(super) fn notes_deadline_ms(&self) -> Option<u64> {
         let marks = self.links.iter().flat_map(|link| &link.follower.slots).map(|&(_, mark)| mark);
-        marks.filter(|&mark| self.pool.has_changed_after(mark)).map(|mark| mark.ms + LONGEST_WAIT_MS).min()
+        let news = marks.filter(|&mark| self.pool.has_changed_after(mark)).map(|mark| mark.ms + LONGEST_WAIT_MS);
+        let followers = self.links.iter().map(|link| &link.follower).filter(|follower| follower.slots.is_some());
+        news.chain(followers.map(|follower| follower.renewal_ms)).min()
     }
 
     pub(super) fn send_notes(&mut self, link: usize) {
@@ -64,7 +96,12 @@ impl Agent {
         let has_forgotten = std::mem::replace(&mut link.follower.forgot_at_ms, forgot_at_ms) != forgot_at_ms;
         let may_lack_some = forgot_at_ms >= Some(since_ms);
         if has_forgotten || may_lack_some || !fingerprints.is_empty() {
-            link.out.push(ToCoordinator::Notes(Notes { fingerprints, forgot_at_ms, may_lack_some }));
+            link.out.push(ToCoordinator::Notes(Notes {
+                fingerprints,
+                forgot_at_ms,
+                may_lack_some,
+                ..Notes::default()
+            }));
         }
     }
 

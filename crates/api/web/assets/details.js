@@ -42,6 +42,7 @@ const GAP_MEANINGS = new Map([
 /** Each holds whether or not the host has spans in the trace. The gap's own detail says what is known of that. */
 const DOUBT_MEANINGS = new Map([
   ["unreachable", "This host did not answer, so it could not say whether it holds more of this trace."],
+  ["late", "This host's answer had not come by the deadline. The host or the coordinator may only be slow."],
   ["crashed", "This host lost its pool, so it cannot say whether that held more of this trace."],
   ["joined", "This host joined the fleet after the request began, so it cannot say that it had no part."],
   ["evicted", "This host has lost records that may have been of this trace."],

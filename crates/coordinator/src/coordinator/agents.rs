@@ -156,8 +156,9 @@ impl Coordinator {
             }
             ToCoordinator::Checkpoint(checkpoint) => self.entries.take(&mut fleet[host], checkpoint, *now),
             ToCoordinator::Goodbye(goodbye) => {
-                self.report.goodbyes.push((fleet[host].id, fleet[host].info.epoch, goodbye.status_sequence));
+                let status_sequence = goodbye.status_sequence;
                 fleet.depart(host, goodbye, *now);
+                self.report.add_goodbye(&fleet[host], status_sequence, *now);
                 let own = rounds.review_duty(&mut fleet[host]).then_some(settings.sealer);
                 let sealers = own.into_iter().chain(self.inherited.finished_sealers()).collect();
                 self.report.settled_goodbyes.extend(fleet[host].settled_goodbye(sealers));

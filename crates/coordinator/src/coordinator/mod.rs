@@ -273,7 +273,10 @@ impl Coordinator {
         }
         let Common { fleet, rounds, store_clock, store_step, now, .. } = &mut self.common;
         fleet.store_heard_at = *now;
-        rejoined.into_iter().for_each(|id| fleet.take_back_goodbye(id));
+        for (&id, &left_at) in self.report.sent_goodbyes.iter().filter(|(id, _)| rejoined.contains(id)) {
+            fleet.take_back_goodbye(id);
+            self.latecomers.note_rejoined(id, left_at, fleet, *now);
+        }
         store_step.0 = synced.clock_step;
         store_clock.note_pong(self.report.sent_at(), unix_ms, *now);
         if let Some((version, roster)) = roster {

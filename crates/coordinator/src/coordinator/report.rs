@@ -29,8 +29,10 @@ pub(crate) struct Report {
     /// The host whose status was the last to be sent.
     last_host: HostId,
     refusals: Vec<Refusal>,
-    /// As in [`Vitals::goodbyes`].
-    pub goodbyes: Vec<(HostId, Epoch, u64)>,
+    /// Each host's last, as in [`Vitals::goodbyes`], with its date.
+    goodbyes: BTreeMap<HostId, (Epoch, u64, Instant)>,
+    /// The dates of those in the sync that is in flight.
+    pub sent_goodbyes: BTreeMap<HostId, Instant>,
     pub settled_goodbyes: Vec<SettledGoodbye>,
     pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
     /// The API triggers that the store has handed over and still shows as pending.
@@ -71,6 +73,10 @@ impl Report {
         for (id, epoch, sequence) in self.former.drain(..) {
             fleet.find(id).into_iter().for_each(|host| fleet.send(host, ToAgent::CountedFormer { epoch, sequence }));
         }
+    }
+
+    pub(crate) fn add_goodbye(&mut self, host: &Host, status_sequence: u64, now: Instant) {
+        self.goodbyes.insert(host.id, (host.info.epoch, status_sequence, host.left_at(now).unwrap_or(now)));
     }
 
     pub(crate) fn add_refusal(&mut self, refusal: Refusal) {
@@ -135,14 +141,18 @@ impl Report {
         let hosts = fleet.answering(common.now);
         let identity = common.settings.identity.clone();
         let dated = |(id, since)| (id, common.store_clock.remote_us(since, common.now) / 1000);
-        let may_leave = |id| fleet.get(id).is_none_or(|host| !host.has_left_unregistered());
+        // A goodbye waits until it can be dated on the store's clock.
+        let may_leave =
+            |id| common.store_clock.is_measured() && fleet.get(id).is_none_or(|host| !host.has_left_unregistered());
+        let goodbyes = Vec::from_iter(self.goodbyes.extract_if(.., |&id, _| may_leave(id)));
+        self.sent_goodbyes = goodbyes.iter().map(|&(id, (.., at))| (id, at)).collect();
         let vitals = Vitals {
             identity,
             sealer: common.settings.sealer,
             hosts: hosts as u32,
             delay_ms: (fleet.usual_wait() / millis(1)) as u32,
             traces_per_s: 0,
-            goodbyes: self.goodbyes.extract_if(.., |&mut (id, ..)| may_leave(id)).collect(),
+            goodbyes: goodbyes.iter().map(|&(id, (epoch, sequence, _))| (id, epoch, sequence)).collect(),
             tier: tier.clone(),
             thresholds: thresholds(),
             lessons_read: self.lessons_read,
@@ -158,6 +168,7 @@ impl Report {
             roster_version: common.fleet.settled_roster_version(common.now),
             registered: unregistered.map(|host| host.info.clone()).collect(),
             departed: vitals.goodbyes.iter().map(|&(id, ..)| id).collect(),
+            departed_unix_ms: self.sent_goodbyes.clone().into_iter().map(dated).collect(),
             unregistered_pools: statuses.iter().filter_map(|it| fleet.get(it.host)?.unregistered_pool()).collect(),
             statuses,
             refusals: std::mem::take(&mut self.refusals),

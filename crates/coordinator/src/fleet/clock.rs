@@ -45,7 +45,7 @@ impl RemoteClock {
         Some((least - drift, most + drift))
     }
 
-    pub(super) fn is_measured(self) -> bool {
+    pub(crate) fn is_measured(self) -> bool {
         self.bounds.is_some()
     }
 

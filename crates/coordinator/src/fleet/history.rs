@@ -42,9 +42,10 @@ impl History {
 }
 
 impl Host {
-    /// A host that is meant to remember more than the notes reach is itself asked about each trace that may be older.
+    /// A host that is meant to remember more than the notes reach is itself asked about each trace that may be older. So is an
+    /// agent of version 11, which does not note a running visit again.
     pub(super) fn can_be_recalled(&self) -> bool {
-        self.link.is_some() && self.horizon <= Some(HORIZON)
+        self.link.is_some() && self.horizon <= Some(HORIZON) && self.takes_noted_holds
     }
 
     pub(super) fn has_history_for(&self, basis: Basis) -> bool {

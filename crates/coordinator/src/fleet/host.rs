@@ -181,7 +181,9 @@ pub(crate) struct Host {
     pub(super) admitted_at: Instant,
     /// When its present pool, in its present stay, first dialled this coordinator and was sent every watched round.
     pub(super) met_at: Option<Instant>,
-    /// The store may lack that stay.
+    /// When its last link that has answered was opened. It may have said goodbye to others before then.
+    pub(super) welcomed_at: Option<Instant>,
+    /// The store may lack the stay that this coordinator has met.
     pub(super) is_unlisted: bool,
     /// As in the roster.
     pub(super) listed_unix_ms: u64,
@@ -265,6 +267,14 @@ impl Host {
         self.departure.as_ref().is_some_and(|departure| departure.is_orderly)
     }
 
+    /// No later than it left, unless only the roster says when.
+    pub(crate) fn left_at(&self, now: Instant) -> Option<Instant> {
+        let Departure { at, farewell, .. } = self.departure.as_ref()?;
+        let said_at = farewell.as_ref().map(|goodbye| self.clock.earliest(goodbye.sent_at_ms, now).instant());
+        // An agent says goodbye only to a coordinator that has welcomed it.
+        Some(said_at.map_or(*at, |said_at| said_at.max(self.met_at.max(self.welcomed_at).unwrap_or(LONG_AGO)).min(*at)))
+    }
+
     /// Whether the roster shows that its pool has reported since the departure that is known here. It may have left again.
     pub(super) fn has_been_back(&self, entry: &RosterEntry) -> bool {
         self.info.epoch == entry.info.epoch
@@ -273,7 +283,7 @@ impl Host {
 
     /// The store's roster is the newer word.
     pub(super) fn take_back_departure(&mut self) {
-        (self.departure, self.linked_epoch, self.is_registered) = (None, None, true);
+        (self.departure, self.linked_epoch, self.met_at, self.is_registered) = (None, None, None, true);
         self.watching.duty = Duty::Present;
     }
 
@@ -307,7 +317,7 @@ impl Host {
     pub(crate) fn take_pong(&mut self, sent_at_ms: u64, woke_at: Instant, now: Instant) {
         let Some(link) = &mut self.link else { return };
         let Some(pinged_at) = link.pings.pop_front() else { return };
-        link.ponged_at = now;
+        (link.ponged_at, self.welcomed_at) = (now, Some(link.opened_at));
         link.round_trip = now - pinged_at.max(woke_at);
         if link.round_trip >= PROMPT {
             link.slow_at = now;

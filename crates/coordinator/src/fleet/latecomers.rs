@@ -172,6 +172,13 @@ impl Latecomers {
         }
     }
 
+    /// The store has ignored a goodbye of that time. This coordinator had stopped asking the host, which has had a stay since.
+    pub(crate) fn note_rejoined(&mut self, id: HostId, left_at: Instant, fleet: &Fleet, now: Instant) {
+        if let Some(host) = fleet.get(id) {
+            self.owe_own(host.info.name.clone(), None, left_at..now, now + TIME_TO_DIAL, fleet);
+        }
+    }
+
     /// Takes the store's late stays. `live` has the processes that sync, and a succession makes this one the heir of the others.
     pub(crate) fn note_late(
         &mut self,
@@ -209,7 +216,12 @@ impl Latecomers {
         dials_by: Instant,
         fleet: &Fleet,
     ) -> bool {
-        let is_in_stay = |host: &&Host| host.link.is_some() || host.down_since + IN_TIME >= unknown.start;
+        // A meeting that began before that time and had ended by its start was in an earlier stay.
+        let is_in_stay = |host: &&Host| {
+            let left_at = host.departure.as_ref().filter(|it| it.farewell.is_some()).map(|it| it.at);
+            let parted_at = left_at.or(host.link.is_none().then_some(host.down_since));
+            parted_at.is_none_or(|at| at > unknown.start + IN_TIME) || host.met_at >= Some(unknown.start - IN_TIME)
+        };
         let met_at = fleet.get(HostId::of(&host)).filter(is_in_stay).and_then(|host| host.met_at);
         unknown.end = met_at.map_or(unknown.end, |met_at| met_at.min(unknown.end));
         let (is_late, sealers) = (unknown.end - unknown.start > IN_TIME, Sealers::Only(self.sealer));

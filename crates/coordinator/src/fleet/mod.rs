@@ -44,7 +44,7 @@ pub(crate) use self::rounds::{Entrant, Hit, Round, Rounds};
 pub(crate) use self::store_step::StoreStep;
 use crate::ids::HostIndex;
 use crate::snapshot::{Cow, Private};
-use crate::time::{DEADLINE, Instant, LAST_CALL, Micros, SILENCE, millis};
+use crate::time::{DEADLINE, Instant, LAST_CALL, Micros, SILENCE, STALL, millis};
 
 /// Hosts get their frames at this many moments of the flush interval, chosen by their ID. So an agent wakes once for all
 /// its coordinators, and no queue in the network gets a whole fleet's frames at once.
@@ -341,6 +341,16 @@ impl Fleet {
             Some(since) if host.link.is_none() && now - since >= LAST_CALL => now >= self.after_waits(since, 1),
             since => since.is_some_and(|since| self.is_overdue(since, now)),
         }
+    }
+
+    /// Whether nothing shows that a host which owes an answer is out of reach. On a narrow link one host's packets can be lost again
+    /// and again, so its silence shows nothing if this coordinator has been congested all the while. A storm has round trips enough for
+    /// [`Self::is_silent`] to allow for that.
+    pub(crate) fn may_only_be_late(&self, host: &Host, now: Instant) -> bool {
+        let Some(link) = host.link.as_ref().filter(|_| host.departure.is_none()) else { return false };
+        let may_be_held_up_here =
+            host.quiet_since().is_some_and(|since| self.patience.is_congested_since(since + SILENCE));
+        !self.is_silent(host, now) || now - link.heard_at < STALL || (may_be_held_up_here && !self.is_storm)
     }
 
     /// Whether rounds have waited long enough for a host that sends nothing. Congestion adds little to that wait, which holds

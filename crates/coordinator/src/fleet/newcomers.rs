@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_model::{HostId, HostInfo};
 use backtrail_wire::link::ToAgent;
-use backtrail_wire::stays::{KeptStay, REMEMBERED_MS, ToldStay};
+use backtrail_wire::stays::{IN_TIME_MS, KeptStay, REMEMBERED_MS, ToldStay};
 
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
@@ -29,8 +29,8 @@ struct Stay {
     state: State,
     seen_at: Instant,
     began_at: Instant,
-    /// What this coordinator last saw for itself.
-    own: Option<State>,
+    /// What this coordinator last saw for itself, and the date that it gave that.
+    own: Option<(State, Instant)>,
     keepers: BTreeSet<Keeper>,
     /// Those of them that have `state`.
     informed: BTreeSet<Keeper>,
@@ -45,7 +45,8 @@ impl Stay {
     }
 
     fn learn(&mut self, state: State, seen_at: Instant, began_at: Instant) {
-        if seen_at >= self.seen_at && state != self.state {
+        // With the same state, a much later word may be of another stay.
+        if seen_at >= self.seen_at && state != self.state || seen_at > self.seen_at + millis(IN_TIME_MS) {
             (self.state, self.is_told) = (state, false);
             self.informed.clear();
         }
@@ -106,18 +107,25 @@ impl Newcomers {
         self.stays.is_empty() && self.undated.is_empty()
     }
 
-    /// While the store is away, notes the stays that the roster lacks, and finds keepers for them.
+    /// While the store is away, notes the stays that the roster may lack, and finds keepers for them.
     pub(crate) fn review(&mut self, fleet: &mut Fleet, now: Instant) {
         self.date(fleet, now);
         if now - fleet.store_heard_at <= STORE_AWAY_AFTER {
             return;
         }
         for (_, host) in fleet.iter() {
-            let Some(met_at) = host.met_at.filter(|_| host.is_unlisted) else { continue };
+            // Any new link may begin a stay, since this coordinator may have missed a goodbye.
+            let welcomed_at = host.welcomed_at.filter(|&at| at >= fleet.store_heard_at - STORE_AWAY_AFTER);
+            let Some(began_at) = host.met_at.filter(|_| host.is_unlisted).or(welcomed_at) else { continue };
+            let met_at = welcomed_at.map_or(began_at, |at| at.max(began_at));
             let (stay, has_left) = (self.stays.entry(host.id).or_insert(Stay::new(now)), host.has_said_goodbye());
-            if stay.own.as_ref().is_none_or(|own| (&own.0, own.1) != (&host.info, has_left)) {
-                stay.own = Some((host.info.clone(), has_left));
-                stay.learn((host.info.clone(), has_left), now, met_at);
+            let seen_at = host.left_at(now).filter(|_| has_left).unwrap_or(met_at);
+            let is_news = |(own, at): &(State, Instant)| (&own.0, own.1) != (&host.info, has_left) || *at < met_at;
+            if stay.own.as_ref().is_none_or(is_news) {
+                // A keeper takes the later word, to the millisecond.
+                let seen_at = stay.own.as_ref().map_or(seen_at, |&(_, at)| seen_at.max(at + millis(1)));
+                stay.own = Some(((host.info.clone(), has_left), seen_at));
+                stay.learn((host.info.clone(), has_left), seen_at, began_at);
             }
         }
         if !self.stays.is_empty() {
@@ -162,8 +170,9 @@ impl Newcomers {
             stay.is_told = true;
             let ((info, has_left), host) = (stay.state.clone(), fleet.get(id));
             let is_heard = host.is_some_and(|host| host.is_heard(now) && host.departure.is_none());
-            let began_unix_ms = store_clock.remote_us(stay.began_at, now) / 1000;
-            ToldStay { info, has_left: has_left && !is_heard, is_heard, began_unix_ms }
+            let [began_unix_ms, seen_unix_ms] =
+                [stay.began_at, stay.seen_at].map(|at| store_clock.remote_us(at, now) / 1000);
+            ToldStay { info, has_left, is_heard, began_unix_ms, seen_unix_ms }
         };
         self.stays.iter_mut().filter(|(id, _)| is_due(**id)).map(told).collect()
     }

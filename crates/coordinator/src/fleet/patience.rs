@@ -22,12 +22,20 @@ pub(crate) struct Patience {
     stood_at: [Instant; 2],
     /// The longest that has stood since it was last not congested.
     longest: Micros,
+    /// When that was.
+    clear_at: Instant,
     now: Instant,
 }
 
 impl Default for Patience {
     fn default() -> Self {
-        Self { delays: VecDeque::new(), stood_at: [LONG_AGO; 2], longest: Micros::ZERO, now: Instant::START }
+        Self {
+            delays: VecDeque::new(),
+            stood_at: [LONG_AGO; 2],
+            longest: Micros::ZERO,
+            clear_at: Instant::START,
+            now: Instant::START,
+        }
     }
 }
 
@@ -41,7 +49,8 @@ impl Patience {
         }
         let standing = self.delays.iter().map(|&(_, delay)| delay).fold(delay, Micros::min);
         self.now = now;
-        self.longest = if self.is_congested() { self.longest.max(standing) } else { standing };
+        (self.longest, self.clear_at) =
+            if self.is_congested() { (self.longest.max(standing), self.clear_at) } else { (standing, now) };
         for (at, least) in self.stood_at.iter_mut().zip([PROMPT / 2, PROMPT]) {
             *at = if standing > least { now } else { *at };
         }
@@ -49,6 +58,10 @@ impl Patience {
 
     pub(super) fn is_congested(&self) -> bool {
         self.now - self.stood_at[0] < CONGESTED_FOR
+    }
+
+    pub(super) fn is_congested_since(&self, time: Instant) -> bool {
+        self.is_congested() && self.clear_at <= time
     }
 
     /// That lasts until the traces that began meanwhile have had their time.

@@ -200,6 +200,8 @@ impl Fleet {
             // For a moment, the roster may be older than the goodbye.
             let stays = entry.departed || (has_said_goodbye && !is_replaced && now - host.down_since < REDIAL);
             let at = if entry.may_be_serving { NEVER } else { now - millis(entry.departed_ms_ago) };
+            // The stay that this coordinator met has ended, and the roster has another.
+            host.met_at.take_if(|_| has_said_goodbye && !stays && !is_replaced);
             let known = host.departure.take().filter(|known| !is_ours_lost && known.at != NEVER);
             let known = known.filter(|_| !entry.may_be_serving || has_said_goodbye && !is_replaced);
             // A declaration that the host exists is newer than its goodbye.

@@ -1,4 +1,4 @@
-//! Which traces have a note that the index lacks: one that has aged, or one from a host's *history*.
+//! Which traces have a note that the index lacks: one that has aged, one from a host's *history*, or one for a visit that still runs.
 //!
 //! Hardly any flagged trace has such a note. So this keeps no hosts, and a trace that it has goes to every host.
 

@@ -50,12 +50,16 @@ impl Tables {
                 }
                 watched.dedup();
                 notes.fingerprints = watched.into_iter().collect();
+                self.add_history(std::mem::take(&mut notes.running));
             }
             ToCoordinator::RollAnswer(answer) if answer.round < RollCall::INHERITED => {
-                let history: Fingerprints = std::mem::take(&mut answer.recalled);
-                history.to_vec().chunks(NOTES_AT_ONCE).for_each(|some| self.past().add_history(some));
+                self.add_history(std::mem::take(&mut answer.recalled));
             }
             _ => {}
         }
+    }
+
+    fn add_history(&self, history: Fingerprints) {
+        history.to_vec().chunks(NOTES_AT_ONCE).for_each(|some| self.past().add_history(some));
     }
 }

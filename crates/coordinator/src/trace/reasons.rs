@@ -7,12 +7,12 @@
 //! | the host | reason | expiry |
 //! | --- | --- | --- |
 //! | lost the pool that had the records, or left with it | `crashed` | at once |
-//! | has not answered | `unreachable` if it is silent, and `late` if it is being heard | when it has been silent for as long as a seal can wait |
+//! | has not answered | `late` if it [may only be late](crate::fleet::Fleet::may_only_be_late), and otherwise `unreachable` | when it has been silent for as long as a seal can wait |
 //! | evicted or dropped records in the request's time | `evicted` | at once |
 //! | has sent all that it has of a visit that has ended | `unrecorded` | at once |
 //! | none of these | `running` for a visit with no end, `unanswered` for a call, and otherwise `late` | the last call |
 //!
-//! A host that nothing names is `unverified`. It is waited for only if it is live and has an exporter.
+//! A host that nothing names is `unverified`, and its silence is worded by the same rule. It is waited for only if it is live and has an exporter.
 
 use std::cell::OnceCell;
 
@@ -144,7 +144,9 @@ impl<'a> Reasons<'a> {
         };
         findings.extend(open.iter().filter(is_vague).filter(is_needed).map(|open| self.explain(open)));
         if self.common.cluster_version < Version(12) {
-            findings.iter_mut().for_each(|found| found.gap.reason = found.gap.broad_reason());
+            findings
+                .iter_mut()
+                .for_each(|Finding { gap, .. }| (gap.reason, gap.cause) = (gap.broad_reason(), gap.broad_cause()));
         }
         assert_eq!(findings.is_empty(), open.is_empty(), "reasons cannot change a verdict");
         findings
@@ -259,6 +261,9 @@ impl<'a> Reasons<'a> {
             Doubt::Crashed => self.lost_pool(host),
             Doubt::Evicted if self.has_dropped(host, self.since()) => (cause, Text::const_new(DROPPED)),
             Doubt::Evicted => (cause, Text::const_new(LOST_RECORDS)),
+            Doubt::Unreachable if self.answer(host).is_none() && self.may_only_be_late(host) => {
+                (Doubt::Late, Text::const_new(self.silence(host)))
+            }
             _ => (cause, Text::const_new(self.silence(host))),
         };
         let named = self.is_dialled_in_vain(host).then(|| self.dialled(host)).flatten();
@@ -427,11 +432,15 @@ impl<'a> Reasons<'a> {
         let is_away = host.link.is_none() || fleet.is_silent(host, *now);
         let owes = self.collection.walk.get(index).is_none_or(|stream| stream.generation == 0 || stream.owes());
         let has_answered = self.roll.map(|roll| !roll.awaits(id));
-        let is_heard = !is_away || host.link.as_ref().is_some_and(|link| *now - link.heard_at < STALL);
-        let reason = if is_heard { GapReason::Late } else { GapReason::Unreachable };
+        let reason = if self.may_only_be_late(id) { GapReason::Late } else { GapReason::Unreachable };
         let expiry = host.quiet_since().unwrap_or(*now).max(fleet.resumed_at) + LAST_CALL;
         (has_answered == Some(false) || (is_away && (owes || has_answered.is_none())))
             .then(|| finding(Some(id), reason, Gap::NO_ANSWER, expiry))
+    }
+
+    fn may_only_be_late(&self, id: HostId) -> bool {
+        let Common { fleet, now, .. } = self.common;
+        fleet.get(id).is_some_and(|host| fleet.may_only_be_late(host, *now))
     }
 
     /// A host that has only just come back is short of time, and what it has yet to account for may have ended long ago.

@@ -73,7 +73,7 @@ fn has_new_doubt(gaps: &[Gap], stored: &[Gap]) -> bool {
             GapReason::Crashed => Doubt::Crashed,
             GapReason::Unreachable => Doubt::Unreachable,
             _ if gap.cause == Some(Doubt::Joined) => Doubt::Crashed,
-            _ => gap.cause.filter(|&cause| cause != Doubt::NoCounts)?,
+            _ => gap.broad_cause().filter(|&cause| cause != Doubt::NoCounts)?,
         };
         Some((gap.host.as_deref().map(HostId::of), cause))
     };

@@ -1,7 +1,8 @@
 //! Notes for traces whose IDs came from outside, and for those that wait their turn.
 
-use backtrail_model::{Class, Rank, TraceId};
+use backtrail_model::{Class, ClusterKey, Rank, TraceId};
 use backtrail_wire::link::ToCoordinator;
+use backtrail_wire::notes::Notes;
 
 use crate::flow::crowd;
 use crate::notes::{asked, followed, followed_with, note, request};
@@ -59,16 +60,25 @@ fn an_earlier_request_with_that_id_is_found_in_the_index_the_past_or_a_history()
     }
 }
 
+/// An agent notes a running visit again within 40 s, unless it is of version 11.
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: notes miss")]
-fn known_issue_notes_find_an_earlier_request_with_that_id_which_still_runs() {
-    let mut rig = recalled();
-    rig.begin(2, 0, "");
-    note(&mut rig, 2);
-    rig.run(85_000);
-    request(&mut rig);
-    rig.collect(0, 7100);
-    assert!(asked(&rig).contains(&2), "KNOWN ISSUE: notes miss a visit that has run for longer than they reach");
+fn notes_find_an_earlier_request_with_that_id_which_still_runs() {
+    for is_old in [false, true] {
+        let mut rig = recalled_after(|rig| {
+            rig.kill(2);
+            rig.hosts[2].is_old = is_old;
+            rig.start(2);
+        });
+        rig.begin(2, 0, "");
+        note(&mut rig, 2);
+        for _ in 0..4 {
+            let running = [ClusterKey::default().fingerprint(TRACE)].into_iter().filter(|_| !is_old).collect();
+            rig.send(2, ToCoordinator::Notes(Notes { running, ..Notes::default() }));
+            rig.run(40_000);
+        }
+        request(&mut rig);
+        assert_eq!(rig.collect(0, 7100), ["3 spans, host-2 running"], "{is_old}");
+    }
 }
 
 #[test]
@@ -140,7 +150,8 @@ fn a_trace_that_waits_is_held_and_then_named_only_where_it_is_noted_however_long
         let (entry, trail) = request(&mut rig);
         rig.is_store_down = true;
         crowd(&mut rig, Class::Error);
-        assert_eq!((rig.collect(0, 700).len(), held(&rig)), (0, vec![0, 1]));
+        let first_held = if is_old { vec![0, 1, 2] } else { vec![0, 1] };
+        assert_eq!((rig.collect(0, 700).len(), held(&rig)), (0, first_held));
         rig.run(20_000);
         rig.visit(2, entry, &trail);
         note(&mut rig, 2);

@@ -39,7 +39,8 @@ fn run(rig: &mut Rig, seconds: u64) {
 /// A coordinator that was cut off reaches the store again. It welcomed the host as that host's pool was made.
 fn heal(rig: &mut Rig, host: usize, is_heard: bool) {
     let (info, began_unix_ms) = (rig.hosts[host].info.clone(), rig.hosts[host].pool_born_ms);
-    let (registered, stays) = (vec![info.clone()], vec![ToldStay { info, has_left: false, is_heard, began_unix_ms }]);
+    let registered = vec![info.clone()];
+    let stays = vec![ToldStay { info, has_left: false, is_heard, began_unix_ms, seen_unix_ms: began_unix_ms }];
     rig.real_fleet.as_mut().unwrap().0.sync(&Sync { registered, stays, ..Sync::default() }, rig.now_ms);
 }
 
@@ -147,12 +148,66 @@ fn a_host_that_joins_and_says_goodbye_in_a_zone_that_is_cut_off_is_a_gap() {
     // The zone's coordinator registers the host, and then sends its goodbye and its stay together.
     let (info, began_unix_ms) = (rig.hosts[newcomer].info.clone(), rig.hosts[newcomer].pool_born_ms);
     let (registered, departed) = (vec![info.clone()], vec![HostId::of(&info.name)]);
-    let stays = vec![ToldStay { info, has_left: true, is_heard: false, began_unix_ms }];
+    let stays = vec![ToldStay { info, has_left: true, is_heard: false, began_unix_ms, seen_unix_ms: rig.now_ms }];
     for sync in [Sync { registered, ..Sync::default() }, Sync { departed, stays, ..Sync::default() }] {
         rig.real_fleet.as_mut().unwrap().0.sync(&sync, rig.now_ms);
     }
     run(&mut rig, 5);
     assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-4 unverified"]);
+}
+
+/// Host 3 says goodbye while the store is down. It joins again where no coordinator of ours hears it, serves a request and dies.
+/// A keeper's word of that stay reaches the store before the goodbye or after it, and may end with a second goodbye.
+#[test]
+fn a_stay_that_only_keepers_know_is_a_gap_whenever_the_goodbye_before_it_arrives() {
+    for (is_told_first, has_left) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut rig = fleet();
+        run(&mut rig, 5);
+        rig.is_store_down = true;
+        rig.run(1000);
+        rig.say_goodbye(3, Vec::new(), Losses::default());
+        rig.kill(3);
+        rig.run(20_000);
+        let (info, began_unix_ms) = (rig.hosts[3].info.clone(), rig.now_ms);
+        rig.run(1000);
+        let (entry, trail) = rig.pair(Via::Proxy);
+        rig.visit(3, entry, &trail);
+        rig.collect(0, 10_000);
+        let seen_unix_ms = if has_left { rig.now_ms } else { began_unix_ms };
+        let stays = vec![ToldStay { info, has_left, is_heard: false, began_unix_ms, seen_unix_ms }];
+        rig.is_store_down = false;
+        if !is_told_first {
+            rig.run(5000);
+        }
+        rig.real_fleet.as_mut().unwrap().0.sync(&Sync { stays, ..Sync::default() }, rig.now_ms);
+        rig.run(30_000);
+        let verdicts = rig.verdicts();
+        assert_eq!(verdicts.last().unwrap(), "2 spans, host-3 unverified", "{is_told_first}, {has_left}: {verdicts:?}");
+    }
+}
+
+#[test]
+fn a_host_that_joins_again_after_a_goodbye_which_its_coordinator_missed_outlasts_that_coordinator() {
+    let mut rig = fleet();
+    rig.is_store_down = true;
+    rig.kill(3);
+    rig.run(1000);
+    let id = HostId::of("host-3");
+    let goodbye = Sync { departed: vec![id], departed_unix_ms: vec![(id, rig.now_ms)], ..Sync::default() };
+    rig.real_fleet.as_mut().unwrap().0.sync(&goodbye, rig.now_ms);
+    for _ in 0..20 {
+        rig.run(1000);
+        rig.real_fleet.as_mut().unwrap().0.sync(&Sync::default(), rig.now_ms);
+    }
+    rig.start(3);
+    rig.run(1000);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.visit(3, entry, &trail);
+    rig.kill(3);
+    rig.replace_coordinator();
+    rig.is_store_down = false;
+    rig.run(1000);
+    assert_eq!(rig.collect(0, 7100), ["2 spans, host-3 unverified"]);
 }
 
 #[test]

@@ -171,6 +171,7 @@ impl Case<'_> {
                 self.is_doubt_of_the_fleet(revision, gap, cause)
             }
             ("unverified", Some(cause)) => {
+                let cause = if cause == "late" { "unreachable" } else { cause };
                 let counts_old_pools = cause == "crashed" && self.lacks_entry(revision);
                 let is_in_doubt = |host| {
                     self.befell(Some(host), cause)

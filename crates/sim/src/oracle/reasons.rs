@@ -200,6 +200,9 @@ impl Case<'_> {
         }
         match doubt {
             Doubt::Unreachable => history.was_cut_from(*sealer, *as_of, *sealed),
+            Doubt::Late => {
+                self.is_in_doubt(host, Doubt::Unreachable) || self.truth.coordinators[*sealer].touch(*as_of, *sealed)
+            }
             Doubt::Joined => false,
             Doubt::Crashed => {
                 history.poolless.touch(since, *sealed) || self.trace.visits_on(host).any(|visit| visit.died <= *sealed)

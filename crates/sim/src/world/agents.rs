@@ -59,7 +59,11 @@ impl World<'_> {
         let deadline = self.applications.hosts[host].time_of(agent.deadline_ms()).max(self.now + 100);
         self.observe_agent(host);
         for coordinator in 0..self.scenario.coordinators {
-            let agent = self.hosts[host].agent.as_mut().expect("it is running");
+            let state = &mut self.hosts[host];
+            let agent = state.agent.as_mut().expect("it is running");
+            if state.sends_checkpoints && !agent.output(coordinator).is_empty() {
+                agent.add_checkpoint(coordinator);
+            }
             let is_given_up = agent.useless_for_ms(coordinator) > Some(HANG_UP_MS);
             let messages = std::mem::take(agent.output(coordinator));
             let Some(link) = self.routes[host][coordinator].link else { continue };

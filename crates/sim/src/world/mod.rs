@@ -106,7 +106,7 @@ pub(crate) struct World<'a> {
     /// By host, then coordinator.
     routes: Vec<Vec<Route>>,
     links: Vec<Link>,
-    store: Store,
+    pub store: Store,
     /// What a slow store adds to each request.
     store_drag: Drag,
     pub truth: Truth,

@@ -118,7 +118,7 @@ impl Dispatcher {
                 .goodbyes
                 .iter()
                 .map(|&(id, ..)| id)
-                .filter(|id| !sync.departed.contains(id))
+                .filter(|&id| !sync.departed.contains(&id) || fleet.is_seen_after_goodbye(id, sync))
                 .collect(),
             running: if is_new_heir { fleet.running.all() } else { Vec::new() },
             succession,

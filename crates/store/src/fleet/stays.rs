@@ -1,28 +1,69 @@
 //! When each host's [stay](backtrail_wire::stays) began, and the stays that the roster lacked for a time.
 //!
-//! Each host has one cursor, `covered_from_unix_ms`. From then on the host was in the roster or in a [`LateStay`]. A coordinator
-//! that tells of an earlier start moves the cursor back, and the difference becomes a late stay.
+//! Each host has its *unlisted* times, in which it was neither in the roster nor in a [`LateStay`]. When a coordinator tells of a stay
+//! in such a time, that part becomes a late stay. Goodbyes and stays carry their own dates, so they may arrive in any order.
+
+#[cfg(test)]
+mod model;
+
+use std::ops::Range;
 
 use backtrail_model::HostId;
 use backtrail_wire::stays::{IN_TIME_MS, LateStay, REMEMBERED_MS, ToldStay};
+use backtrail_wire::store::Sync;
 use serde::{Deserialize, Serialize};
 
 use super::absences::INHERITED_MS;
 use super::{Fleet, MAX_HOSTS};
 
-/// All zero for a host that joined before cluster version 12.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A host's older unlisted times are joined into one, which can only make a needless late stay.
+const MOST_UNLISTED: usize = 8;
+const OPEN: u64 = u64::MAX;
+
+/// Empty for a host that joined before cluster version 12.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Stay {
     /// When the roster took it.
     pub listed_unix_ms: u64,
-    covered_from_unix_ms: u64,
-    /// When the host last left the roster. A stay that began before then does not bring it back.
-    pub left_unix_ms: u64,
+    /// In order. The last is [`OPEN`] while the host is out of the roster.
+    unlisted_unix_ms: Vec<Range<u64>>,
+    /// The last moment at which a told stay had the host in the fleet. An earlier goodbye does not take it out.
+    present_unix_ms: u64,
+    /// When its last stay ended. Only a later word brings it back.
+    left_unix_ms: u64,
 }
 
 impl Stay {
     pub fn list(&mut self, unix_ms: u64) {
-        (self.listed_unix_ms, self.covered_from_unix_ms) = (unix_ms, unix_ms);
+        let open = self.unlisted_unix_ms.pop_if(|it| it.end == OPEN);
+        self.unlisted_unix_ms.push(open.map_or(0, |it| it.start)..unix_ms);
+        self.listed_unix_ms = unix_ms;
+    }
+
+    pub fn end(&mut self, unix_ms: u64) {
+        self.left_unix_ms = unix_ms;
+        self.unlisted_unix_ms.push(unix_ms..OPEN);
+        if self.unlisted_unix_ms.len() > MOST_UNLISTED {
+            let oldest = self.unlisted_unix_ms.remove(0);
+            self.unlisted_unix_ms[0].start = self.unlisted_unix_ms[0].start.min(oldest.start);
+        }
+    }
+
+    /// Takes the unlisted times that a stay has reached into, each from that stay's start on.
+    fn cover(&mut self, began_unix_ms: u64, present_unix_ms: u64, now_unix_ms: u64) -> Vec<Range<u64>> {
+        let (mut late, was_open) = (Vec::new(), self.unlisted_unix_ms.last().is_some_and(|it| it.end == OPEN));
+        for unlisted in self.unlisted_unix_ms.iter_mut().filter(|it| it.start < present_unix_ms) {
+            let part = unlisted.start.max(began_unix_ms)..unlisted.end.min(now_unix_ms);
+            if part.start.saturating_add(IN_TIME_MS) < part.end {
+                unlisted.end = part.start;
+                late.push(part);
+            }
+        }
+        self.unlisted_unix_ms.retain(|it| !it.is_empty());
+        if was_open && self.unlisted_unix_ms.last().is_none_or(|it| it.end != OPEN) {
+            self.end(self.left_unix_ms);
+        }
+        late
     }
 }
 
@@ -52,32 +93,59 @@ impl LateStays {
 }
 
 impl Fleet {
-    pub(super) fn take_stay(&mut self, &ToldStay { ref info, has_left, is_heard, began_unix_ms }: &ToldStay) {
+    /// A goodbye with no date counts from its arrival.
+    fn date_goodbye(&self, id: HostId, sync: &Sync) -> u64 {
+        let dated = sync.departed_unix_ms.iter().find(|(host, _)| *host == id);
+        dated.map_or(OPEN, |&(_, unix_ms)| unix_ms).min(self.synced_unix_ms)
+    }
+
+    /// Whether the host has had a stay since its goodbye in this sync. A date in the future is from before a step of the clock.
+    pub(super) fn is_seen_after_goodbye(&self, id: HostId, sync: &Sync) -> bool {
+        let since = self.date_goodbye(id, sync).saturating_add(1)..=self.synced_unix_ms;
+        self.hosts.get(&id).is_some_and(|host| since.contains(&host.stay.present_unix_ms))
+    }
+
+    pub(super) fn take_goodbye(&mut self, id: HostId, sync: &Sync) {
+        let unix_ms = self.date_goodbye(id, sync);
+        if !self.is_seen_after_goodbye(id, sync) {
+            self.deregister(id, unix_ms);
+            self.hosts.entry(id).and_modify(|host| {
+                host.has_left_for_good = sync.left_for_good.contains(&id);
+                host.stay.left_unix_ms = host.stay.left_unix_ms.max(unix_ms);
+            });
+        }
+    }
+
+    pub(super) fn take_stay(&mut self, told: &ToldStay) {
+        let &ToldStay { ref info, has_left, is_heard, began_unix_ms, seen_unix_ms } = told;
         let (id, unix_ms) = (HostId::of(&info.name), self.synced_unix_ms);
-        let known = self.hosts.get(&id);
-        let is_over = began_unix_ms.saturating_add(IN_TIME_MS) < known.map_or(0, |host| host.stay.left_unix_ms);
-        // A goodbye is dated by its arrival, so the stay of the roster's own pool may still have a part that nothing covers.
-        let may_be_last = known.is_some_and(|host| host.info.epoch == info.epoch && (host.deregistered || !has_left));
-        if is_over && !may_be_last || unix_ms.saturating_sub(began_unix_ms) >= REMEMBERED_MS {
+        if unix_ms.saturating_sub(began_unix_ms) >= REMEMBERED_MS {
             return;
         }
-        let is_new = known.is_none_or(|host| host.deregistered && began_unix_ms >= host.stay.left_unix_ms);
+        // Two coordinators can give one goodbye different dates.
+        let margin_ms = if has_left { IN_TIME_MS } else { 0 };
+        let present_unix_ms = seen_unix_ms.saturating_sub(margin_ms).max(began_unix_ms).min(unix_ms);
+        let is_new = self.hosts.get(&id).is_none_or(|it| it.deregistered && it.stay.left_unix_ms < present_unix_ms);
         if is_new {
             self.make_room(std::slice::from_ref(info));
             self.register(info);
         }
         let Some(host) = self.hosts.get_mut(&id) else { return };
-        let unlisted_unix_ms = began_unix_ms..host.stay.covered_from_unix_ms;
+        let is_last_word = host.stay.present_unix_ms <= seen_unix_ms;
+        host.stay.present_unix_ms = host.stay.present_unix_ms.max(present_unix_ms);
         let late = &mut self.late_stays;
-        if began_unix_ms.saturating_add(IN_TIME_MS) < unlisted_unix_ms.end && late.listed.len() < MAX_HOSTS {
-            (host.stay.covered_from_unix_ms, late.count) = (began_unix_ms, late.count + 1);
-            let (number, host) = (late.count, info.name.clone());
-            let stay = LateStay { number, host, unlisted_unix_ms, was_heard: is_heard, settled_for: Vec::new() };
-            late.listed.push((stay, self.clock_ms));
+        if late.listed.len() < MAX_HOSTS {
+            for unlisted_unix_ms in host.stay.cover(began_unix_ms, present_unix_ms, unix_ms) {
+                late.count += 1;
+                let (number, host) = (late.count, info.name.clone());
+                let stay = LateStay { number, host, unlisted_unix_ms, was_heard: is_heard, settled_for: Vec::new() };
+                late.listed.push((stay, self.clock_ms));
+            }
         }
         // The goodbye and the last status are lost, so this is a removal.
-        if has_left && host.info.epoch == info.epoch && (is_new || host.reported_unix_ms.is_none()) {
-            self.take_out(id, unix_ms);
+        let is_over = has_left && !is_heard && is_last_word;
+        if is_over && host.info.epoch == info.epoch && (is_new || host.reported_unix_ms.is_none()) {
+            self.take_out(id, seen_unix_ms.clamp(present_unix_ms, unix_ms));
         }
     }
 }
@@ -85,13 +153,13 @@ impl Fleet {
 #[cfg(test)]
 mod tests {
     use backtrail_model::{Epoch, HostInfo};
-    use backtrail_wire::store::Sync;
 
     use super::*;
 
     fn tell(fleet: &mut Fleet, began_s: u64, has_left: bool, at_s: u64) {
         let info = HostInfo { name: "host".into(), epoch: Epoch(1), ..HostInfo::default() };
-        let stays = vec![ToldStay { info, has_left, is_heard: false, began_unix_ms: began_s * 1000 }];
+        let (began_unix_ms, seen_unix_ms) = (began_s * 1000, (began_s + if has_left { 10 } else { 0 }) * 1000);
+        let stays = vec![ToldStay { info, has_left, is_heard: false, began_unix_ms, seen_unix_ms }];
         fleet.sync(&Sync { stays, ..Sync::default() }, at_s * 1000);
     }
 
@@ -149,11 +217,12 @@ mod tests {
         assert!(fleet.roster()[0].departed);
     }
 
-    /// The host says goodbye while the store is down, and joins again at 100 s in a zone that is cut off.
+    /// The host says goodbye at 50 s while the store is down, and joins again at 100 s in a zone that is cut off.
     fn after_a_late_goodbye(is_registered_again: bool) -> Vec<(u64, u64)> {
         let fleet = &mut Fleet::default();
         sync(fleet, true, 10);
-        sync(fleet, false, 110);
+        let id = HostId::of("host");
+        fleet.sync(&Sync { departed: vec![id], departed_unix_ms: vec![(id, 50_000)], ..Sync::default() }, 110_000);
         is_registered_again.then(|| sync(fleet, true, 200));
         tell(fleet, 100, false, 200);
         late_s(fleet)
@@ -165,8 +234,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "KNOWN ISSUE: the store dates a goodbye")]
-    fn known_issue_a_stay_that_only_keepers_know_outlasts_a_late_goodbye_from_before_it() {
-        assert_eq!(after_a_late_goodbye(false), [(100, 200)], "KNOWN ISSUE: the store dates a goodbye by its arrival");
+    fn a_stay_that_only_keepers_know_outlasts_a_late_goodbye_from_before_it() {
+        assert_eq!(after_a_late_goodbye(false), [(100, 200)]);
     }
 }

@@ -66,6 +66,31 @@ fn an_evicted_trace_is_noted_and_a_forgotten_one_is_owned_up_to() {
     }
 }
 
+#[test]
+fn a_followed_trace_is_noted_again_while_a_visit_of_it_runs() {
+    let renewed = |rig: &mut Rig| {
+        let all =
+            rig.take(|_, it| if let ToCoordinator::Notes(notes) = it { Some(notes.running.to_vec()) } else { None });
+        all.concat()
+    };
+    let [first, third] = [1, 3].map(|trace| KEY.fingerprint(id(trace)));
+    let mut rig = Rig::new(1 << 20);
+    rig.record(&[begin(1, 1, 0), begin(2, 2, 0), end(2, 2), begin(3, 3, 0)]);
+    rig.wait(100_000);
+    let since_ms = rig.now.ms - 10_000;
+    follow(&mut rig, &[1, 2], since_ms);
+    for _ in 0..4 {
+        assert_eq!(renewed(&mut rig), [first]);
+        rig.wait(30_000);
+    }
+    rig.record(&[end(1, 1)]);
+    rig.sent.clear();
+    rig.wait(45_000);
+    assert_eq!(renewed(&mut rig), []);
+    follow(&mut rig, &[1, 2, 3], since_ms);
+    assert_eq!(renewed(&mut rig), [third]);
+}
+
 fn say_goodbye(rig: &mut Rig) -> Box<backtrail_wire::link::Goodbye> {
     rig.agent.goodbye(rig.now, false);
     rig.sent.extend(rig.agent.output(0).drain(..).map(|message| (0, message)));
