@@ -181,6 +181,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [The store in an overload](the-store-in-an-overload.md)
 - [Time that the store cannot account for](time-that-the-store-cannot-account-for.md)
 - [Moving old traces to a bucket](moving-to-a-bucket.md)
+- [Revising a moved trace](revising-a-moved-trace.md)
 
 ## Reading and searching
 

@@ -15,13 +15,13 @@ for longer than slow traces. So the log should keep an hour, and a bucket the re
 3. It commits `Moved { manifest, through: q }`, in the term in which it began.
 4. It commits an ordinary `Expire` over the range, once no other shard needs a body in it.
 
-From `Moved` on, the log hides those traces exactly as if they had expired. So the write path is unchanged, and never asks the bucket. A later
-seal of a moved ID starts a *sequel*, which a read numbers after the moved revisions.
+From `Moved` on, the log hides those traces exactly as if they had expired. A later seal of a moved trace
+[builds on its moved ones](revising-a-moved-trace.md), and no other write asks the bucket.
 
 | Invariant | How it is kept | Test, in `crates/store/tests/cluster/bucket` |
 | --- | --- | --- |
 | Every acknowledged revision is in a quorum's log or a committed manifest. | Reading back, the claim, one term | `a_leader_dies_at_each_step…`, `nothing_leaves_the_log…`, `a_trace_moves_whole…` |
-| A numbered revision reads the same after its move. | Cards keep positions and dates. Sequels. | `every_answer_is_the_same…`, `a_sequel_and_a_late_ruling…` |
+| A numbered revision reads the same after its move. | Cards keep positions and dates. | `every_answer_is_the_same…`, `a_sequel_and_a_late_ruling…` |
 | A ruling reaches a moved trace, however late. | Decrees move too, and a read applies them. | `a_sequel_and_a_late_ruling…` |
 | A trace has the class of its last seal at the move. | It moves whole. | `a_majority_shortens_one_class…` |
 | No body is deleted before its head has moved. | Step 4 asks every shard's leader. | `a_body_stays…` |
@@ -100,7 +100,7 @@ Larger blocks were not taken, because a search that reads every candidate goes t
 That move took 0.8 ms of CPU a trace in a build with debug checks, which were about a third of the profile. A shard moves on one core, and gets 1,375 traces/s at the default rate. So it would keep up with little to spare.
 
 A read by ID takes two requests to the bucket, one after the other, which a test counts. A filter for each 64 parts spares it a search of every guide.
-The lab's `stores-killed` and `storm-timeouts` passed with traces moving after 3 s. No storm was compared with and without a bucket, and no rebuild or long search was measured.
+The lab's `stores-killed` and `storm-timeouts` passed with traces moving after 3 s. [Later figures](revising-a-moved-trace.md#figures) include the skeletons, a storm, a rebuild and a long search.
 
 ## What failed
 
@@ -112,7 +112,7 @@ The lab's `stores-killed` and `storm-timeouts` passed with traces moving after 3
   index spares a replica that. The test that compares answers showed it.
 - **Late work was dropped.** Every store test passed, but the lab's `outliving-horizon` and `queues` failed with `--move-after 1s`. A coordinator finds no prior for a moved trace, and drops
   work that has no trigger of its own. The design had assumed that it would seal a sequel. With the default hour that needs a long request or a store outage, after which every trace is due at once.
-  So a trace now moves only after two quiet minutes in which its shard had a leader. That does not cover a visit that hangs for an hour and then ends.
+  So a trace now moves only after two quiet minutes in which its shard had a leader. That did not cover a visit that hangs for an hour and then ends, so a moved trace now has a prior.
 - **A folder that was not mounted was made anew,** and took moves that were gone once the real one was back. Nodes on one machine all saw the wrong folder, so the check by most voters passed. Hence the marker file.
   A mistyped bucket did the same, so a move or an erasure also needs the shard's last manifest to be there.
 - **A deleted trace's later spans showed as a draft.** Coordinators know nothing of marks, so the API now asks the shard before it shows a draft.
@@ -120,12 +120,10 @@ The lab's `stores-killed` and `storm-timeouts` passed with traces moving after 3
 
 ## What is not built
 
-1. **Revising a moved trace.** The store would have to serve a prior from a part, with its skeleton, and take a seal whose base has moved. That would also end sequels, and their double counts.
-2. **The ID lists do not scale.** A replica holds every guide in memory. The log's index also keeps each moved key for two retentions, and a rebuild copies those, which takes hours at the default rate.
+1. **The ID lists do not scale.** A replica holds every guide in memory. The log's index also keeps each moved key for two retentions, and a rebuild copies those, which takes hours at the default rate.
    Merge guides into sorted files with a checksum for each page, keep them after their parts expire, and let the index forget moved keys. The moved decrees are all in memory too, and a kept trace keeps every later one.
-3. **The manifest is written whole at each move,** at about 130 B a part. At the default rate a shard moves every 20 s, so a month's manifest would be 50 MB. Store closed runs of listings as objects of their own.
-4. **Searches of many parts.** Each part costs one request for each term, 64 parts at a time. Merge the pages of terms by hour and by day, and put counts of kinds in the manifest.
+2. **The manifest is written whole at each move,** at about 130 B a part. At the default rate a shard moves every 20 s, so a month's manifest would be 50 MB. Store closed runs of listings as objects of their own.
+3. **Searches of many parts.** Each part costs one request for each term, 64 parts at a time. Merge the pages of terms by hour and by day, and put counts of kinds in the manifest.
    One damaged part ends its shard's search at that time, and the answer says so.
-5. **The ledger.** A moved refusal is not overturned by a later commit. Its card would need the whole `Filed`, and the tally would then wait for the bucket.
-6. A ruling on a trace that has left the log is not forwarded. A lone node that was rolled back hands over only its log, and says so. A trace whose chunk was lost with the start of a restored log reads `expired` after a move, not `maybe_lost`.
-7. There is no list of the kept traces.
+4. A ruling on a trace that has left the log is not forwarded. A lone node that was rolled back hands over only its log, and says so. A trace whose chunk was lost with the start of a restored log reads `expired` after a move, not `maybe_lost`.
+5. There is no list of the kept traces.

@@ -147,25 +147,21 @@ fn or_else(whole: Whole, in_log: Whole) -> Whole {
     if whole.as_ref().is_ok_and(Vec::is_empty) { in_log } else { whole }
 }
 
-/// As [`Store::glance`], with the moved stays.
+/// As [`Store::glance`], which gives `None` for a trace that may have moved.
 pub(crate) async fn glance(store: &dyn Store, traces: &[TraceId]) -> Vec<Option<Glance>> {
     let mut glances = store.glance(traces).await;
     let Some(moved) = store.moved() else { return glances };
     let mut by_shard = vec![Vec::new(); store.shards() as usize];
-    traces.iter().enumerate().for_each(|(place, trace)| by_shard[trace.shard(store.shards()) as usize].push(place));
+    let open = traces.iter().enumerate().filter(|&(place, _)| glances[place].is_none());
+    open.for_each(|(place, trace)| by_shard[trace.shard(store.shards()) as usize].push(place));
     let ask = async |(shard, places): (u32, Vec<usize>)| {
         let wholes = moved.wholes(shard, &Vec::from_iter(places.iter().map(|&place| traces[place])), None).await;
         (places, wholes.unwrap_or_default())
     };
     let asking = Vec::from_iter((0..).zip(by_shard).filter(|(_, places)| !places.is_empty()).map(ask));
     for (places, wholes) in join_all(asking).await {
-        for (nth, place) in places.into_iter().enumerate() {
-            glances[place] = match wholes.get(nth) {
-                Some(Ok(none)) if none.is_empty() => glances[place],
-                Some(Ok(whole)) => Some(Glance::of(whole)),
-                Some(Err(_)) => None,
-                None => glances[place].filter(|in_log| in_log.revisions > 0),
-            };
+        for (place, whole) in places.into_iter().zip(wholes) {
+            glances[place] = whole.ok().filter(|all| !all.is_empty()).map(|all| Glance::of(&all));
         }
     }
     glances

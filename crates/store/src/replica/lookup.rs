@@ -182,9 +182,19 @@ impl Replica {
         self.read_disk(look_up).await?
     }
 
-    /// It gives none if the lookup fails.
+    /// It gives none if the lookup fails, and `None` for a trace that may have moved.
     pub async fn glances(self: &Arc<Self>, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
-        self.look_up(|lookup| traces.into_iter().map(|trace| lookup.glance(trace)).collect()).await.unwrap_or_default()
+        let asked = traces.clone();
+        let looking = self.look_up(|lookup| asked.into_iter().map(|trace| lookup.glance(trace)).collect());
+        let mut glances: Vec<_> = looking.await.unwrap_or_default();
+        // The log is asked first, so a trace that moves between the two questions is not missed.
+        if self.last_move().is_some() {
+            let (Ok(shelf), marks) = (self.shelf_or_unread(0).await, self.marks()) else { return Vec::new() };
+            for (glance, trace) in glances.iter_mut().zip(traces).filter(|(_, trace)| !marks.is_deleted(*trace)) {
+                glance.take_if(|in_log| shelf.may_hold(trace) || shelf.unread.is_some() && in_log.revisions == 0);
+            }
+        }
+        glances
     }
 
     /// Every read of a trace begins here.
