@@ -31,11 +31,12 @@ With this, `outliving-horizon` and `queues` pass with `--move-after 1s --move-on
 
 ## What is left
 
-- A leader with no shelf goes by its index. If that lacks the old key too, it cannot tell a moved trace from a new one. Refusing both would stop fresh traces, so it takes the seal, and readers join that sequel as before. The double count is then a known issue.
-- While the bucket is away, a shard's ledger waits at a commit whose trace has a moved refusal. If that object or the shelf is lost, the ledger goes on and the refusal stands.
+- A leader with no shelf goes by its index. If that lacks the old key too, it cannot tell a moved trace from a new one. Refusing both would stop fresh traces, so it takes the seal, and readers join that sequel as before. It is counted twice, and reads as revision 1 until the shelf is back, which is a known issue.
+- While the bucket is away, a shard's ledger waits at a commit whose trace has a moved refusal, and at any commit if its leader has no shelf. If that object or the shelf is lost, the ledger goes on and the refusal stands.
 - A refusal can be overturned twice if its trace expires first, in a class with a shorter retention, and the ID is stored again.
 - A move waits for the cards and blocks of each trace that moves again. If that older part is lost, the shard's moves stop until it is back or has expired.
 - A seal that commits in the last hour of a part's retention expires with that part, even if it raises the class.
+- A kept trace's later seal can leave the log unmoved, if moves stop for a whole retention on a rebuilt replica. The trace then says that it may have lost a revision. No test covers that.
 - The model still has sequels. It checks the four steps of a move, which have not changed, and not the omission from a former part.
 
 ## Figures
@@ -69,5 +70,6 @@ Thirty days of errors are 4,320 parts on a shard that moves every ten minutes, a
 
 ## Wrong guesses
 
+- I let the ledger go on without any shelf that was unread. A reviewer saw that a slow bucket was then enough to leave a refusal standing.
 - I expected a bucket with nothing to move to cost nothing.
 - I expected the skeletons to cost the 300 B of the archive's test. Real ones cost 670.

@@ -311,10 +311,14 @@ impl Replica {
         }
         let (shelf, mut open) = (self.shelf_or_unread(0).await?, Vec::from_iter(all.iter_mut()));
         open.retain(|(_, filed)| filed.is_none());
+        let is_lost = |error: &Error| matches!(error, Error::Missing(_) | Error::Damaged(_));
+        if let Some((_, why)) = shelf.unread.as_ref().filter(|(_, why)| !is_lost(why)) {
+            return Err(why.clone().into());
+        }
         let cards = cards(&shelf, &Marks::default(), open.iter().map(|(trace, _)| *trace).collect(), true).await;
         for ((_, filed), cards) in open.into_iter().zip(cards) {
             *filed = match cards {
-                Err(Error::Missing(_) | Error::Damaged(_)) => None,
+                Err(error) if is_lost(&error) => None,
                 cards => filed_on(cards?),
             };
         }
@@ -396,8 +400,12 @@ fn join(
     let (index, in_log, mut stays) = (lookup.index, in_log.revisions(), stays_on(shelf, cards));
     let Some(last_stay) = stays.last_mut() else { return Ok(Vec::new()) };
     if in_log.is_empty() {
-        shard::add_later_seals(index, trace, lookup.horizon, last_stay)?;
-        last_stay.last_mut().into_iter().for_each(|last| lookup.note_losses_of_moved(last));
+        let has_all = shard::add_later_seals(index, trace, lookup.horizon, last_stay)?;
+        if let Some(last) = last_stay.last_mut() {
+            lookup.note_losses_of_moved(last);
+            // The next left the log without a move.
+            last.may_have_lost_next |= !has_all;
+        }
     }
     stays.push(in_log.into_iter().map(|revision| Revision { rulings: Vec::new(), ..revision }).collect());
     stays.iter_mut().skip(1).filter_map(|stay| stay.first_mut()).for_each(|first| first.begins_sequel = true);

@@ -151,6 +151,10 @@ async fn a_kept_traces_later_seal_outlives_the_retention_in_the_log_and_then_joi
 
 #[tokio::test]
 async fn refusals_that_have_moved_are_overturned_by_their_trace() {
+    tokio::join!(overturn_during_an_outage(true), overturn_during_an_outage(false));
+}
+
+async fn overturn_during_an_outage(has_shelf: bool) {
     let mut rig = Rig::start(1, 1).await;
     let ledger = async |rig: &Rig| rig.cluster.answer(0, "/api/v1/ledger").await.1;
     let mut trace = TraceId::default();
@@ -165,8 +169,15 @@ async fn refusals_that_have_moved_are_overturned_by_their_trace() {
     let seal = Seal { trace, stored_by: Some(stored_by), ..rig.seal(Class::Error) };
     // The trace itself does not wait for the bucket.
     rig.objects.set(Fault::Absent);
+    rig.cluster.crash(0).await;
+    if !has_shelf {
+        std::fs::remove_dir_all(rig.cluster.data(0).join("bucket")).unwrap();
+    }
+    rig.cluster.run(0);
     rig.commit(seal).await;
     assert!(rig.cluster.read(0, trace, "latest").await.is_ok());
+    // The ledger has several rounds in which to count it wrongly.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     rig.objects.set(Fault::None);
     until("the commit is counted", async || ledger(&rig).await["error"]["stored"] == 1).await;
     assert_eq!(ledger(&rig).await["manual"]["refused"], 0);
