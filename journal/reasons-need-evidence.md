@@ -31,7 +31,7 @@ So `late` is now a cause too, and one function words both. A host with a link is
 | Those 500, after | 0 | 0 |
 | 1,500 fresh ones, from 972000000 | 5, which all failed before too | 0 |
 
-The last two rows are of the first draft. The final rule was run on seven of the failing seeds.
+The last two rows are of the first draft. The final rule passes those 500 too, but 2 of 1,000 further seeds, from 975000000, still call a live bystander `unreachable`. Their cause was not found. The first thing to try is the first draft's rule for bystanders alone.
 
 ## Refused spans
 

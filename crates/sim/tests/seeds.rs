@@ -199,6 +199,14 @@ fn a_slow_coordinator_calls_no_live_host_unreachable() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE: a live host")]
+fn known_issue_a_slow_coordinator_calls_no_live_bystander_unreachable() {
+    let is_untrue = |found: &Violation| found.detail.contains("(unreachable)` is not true");
+    let fails = some_seed_shows(Scenario::slow, &[975000071, 975000297], is_untrue);
+    assert!(!fails, "KNOWN ISSUE: a live host is blamed for the coordinator's own delay");
+}
+
+#[test]
 fn a_coordinator_with_far_too_little_memory_soon_ends_its_revisits() {
     let seeds = [200620036, 200744333, 200609616, 100066063, 200662343, 200777367, 90463240];
     holds(seeds.into_par_iter(), Scenario::of_seed, "");
