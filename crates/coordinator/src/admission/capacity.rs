@@ -33,7 +33,8 @@ const PROBED_FOR: Micros = millis(10_000);
 /// Beyond its wait for a first export, a trace should take this long. Further ones go to a peer that has room.
 const WANTED_DELAY: Micros = millis(1_500);
 /// A coordinator that is short wants this share of its capacity. At all of it, errors would keep slow seals waiting for good.
-const WANTED_LOAD: f64 = 0.85;
+/// The second figure is for one that has lost capacity. Its frames cost as much as before, and take half of what it has left.
+const WANTED_LOAD: (f64, f64) = (0.85, 2.0 / 3.0);
 /// A measure begins from the recent rate, as if that had been measured for this long. So one lump of commits decides nothing.
 const BEGUN_WITH: Micros = millis(300);
 /// A coordinator gives traces to its peers once they would take this long beyond that wait, and work has waited for so long.
@@ -41,13 +42,15 @@ const MOVED_AT: (Micros, Micros) = (millis(3_000), millis(500));
 /// It must also have fallen to this share of a rate that it took with ease. Peers would be no quicker with the backlog
 /// of a stall or a failover.
 const SLOWED_TO: f64 = 0.7;
-/// A coordinator that gives traces to its peers keeps this much work. Dropping the others takes its time too.
-const KEPT: Micros = millis(1_500);
+/// It then keeps none for this long, since dropping them takes all its time. Hosts pick a trace's keeper by that share, so it
+/// must stand until the peers have pulled them.
+const MOVING_FOR: Micros = millis(3_000);
 const FEW_TRACES: u64 = 100;
 /// An excess is worked off in about this time.
 const SETTLES_IN: Micros = millis(2_000);
 /// A *flood* begins once traces would take this long beyond that wait, and so many have waited for longer than a stall lasts.
-const FLOOD_DELAY: Micros = millis(4_000);
+/// The second figure is for a process that [has lately stalled](Load::has_lately_stalled).
+const FLOOD_DELAY: (Micros, Micros) = (millis(4_000), millis(12_000));
 const FLOOD_BACKLOG: (u64, Micros) = (2_000, millis(2_500));
 /// The arrivals in a flood, as shares of the capacity. To stop them would leave the store idle an export delay later.
 const IN_A_FLOOD: (f64, f64) = (0.9, 1.1);
@@ -140,6 +143,8 @@ pub(crate) struct Load {
     pub crowded_share: f64,
     /// Its last pause was a [stall](super::RunningClock), and it can seal nothing until the store has answered.
     pub awaits_roster: bool,
+    /// Its backlog then comes in waves, and the rates between them show too little.
+    pub has_lately_stalled: bool,
     /// Many hosts have lately answered late, and not just fallen silent.
     pub are_many_heard_slowly: bool,
 }
@@ -162,6 +167,7 @@ pub(crate) struct Capacity {
     waiting: Spell,
     crowded: Spell,
     limited: Spell,
+    heard_late: Spell,
     shed_at: Instant,
     errors_shed_at: Instant,
     inherited_at: Instant,
@@ -169,9 +175,13 @@ pub(crate) struct Capacity {
     flood_from: Instant,
     /// The highest rate of the last minute or so.
     best_per_s: f64,
-    /// The traces that it pulled when it last had had room for a while.
-    easy_per_s: f64,
+    /// Its rates when it last had had room for a while, or its capacity when it last gave its traces away.
+    easy_per_s: [f64; 2],
+    moved_at: Instant,
+    /// It has had no room since then, and no stalls have come to account for that.
+    has_fallen: bool,
     crawled_at: Instant,
+    heard_late_at: Instant,
     /// Those of each recent period, newest first.
     shares: [Shares; HEARD_IN_PERIODS],
     /// More traces come than it has the capacity for.
@@ -193,13 +203,17 @@ impl Default for Capacity {
             waiting: Spell::default(),
             crowded: Spell::default(),
             limited: Spell::default(),
+            heard_late: Spell::default(),
             shed_at: LONG_AGO,
             errors_shed_at: LONG_AGO,
             inherited_at: LONG_AGO,
             flood_from: LONG_AGO,
             best_per_s: 0.0,
-            easy_per_s: 0.0,
+            easy_per_s: [0.0; 2],
+            moved_at: LONG_AGO,
+            has_fallen: false,
             crawled_at: LONG_AGO,
+            heard_late_at: LONG_AGO,
             shares: Default::default(),
             is_exceeded: false,
         }
@@ -238,9 +252,10 @@ impl Capacity {
     }
 
     /// Whether it can afford to collect so many traces twice, which frees their pins sooner. Only the packs of a storm's first
-    /// traces show that.
+    /// traces show that. While crowded hosts hold the load down no work waits, but a coordinator that is full hears its hosts late.
     pub(crate) fn can_skip_waits(&self, traces: u64, now: Instant) -> bool {
-        traces < FLOOD_BACKLOG.0 || (now - self.measured_at > CALM_FOR && self.crowded.has_lasted(CALM_FOR, now))
+        let has_time = now - self.measured_at.max(self.heard_late_at) > CALM_FOR;
+        traces < FLOOD_BACKLOG.0 || (has_time && self.crowded.has_lasted(CALM_FOR, now))
     }
 
     /// Its hosts have lately answered very late, though it had hardly any traces.
@@ -284,9 +299,11 @@ impl Capacity {
         self.waiting.note(waiting > 0 && !windows.1.is_out(now), now);
         self.crowded.note(load.crowded_share > 0.0, now);
         self.inherited_at = if load.inherited > 0 { now } else { self.inherited_at };
+        self.heard_late_at = if windows.0.are_hosts_late() { now } else { self.heard_late_at };
         self.measure(load, windows, elapsed, now);
 
         self.limited.note(self.bottleneck != Bottleneck::None && !load.awaits_roster, now);
+        self.heard_late.note(windows.0.are_hosts_late(), now);
         self.is_exceeded = slow + errors + other > self.per_s;
 
         let mut shares = Shares::default();
@@ -315,9 +332,14 @@ impl Capacity {
         let is_short = self.bottleneck != Bottleneck::None || own + other > self.per_s || told.wanted < Share::ALL;
         // An heir's peers have as much to pull as it has.
         let is_heir = now - self.inherited_at < 3 * PROBED_FOR && self.bottleneck != Bottleneck::Commits;
-        let most = if is_heir { IN_A_FLOOD.1 } else { WANTED_LOAD };
+        let usual = if self.has_fallen { WANTED_LOAD.1 } else { WANTED_LOAD.0 };
+        let most = if is_heir { IN_A_FLOOD.1 } else { usual };
         let room = if is_short { room.min(most * self.per_s) } else { f64::INFINITY };
-        shares.kept = self.share_to_keep(load, now);
+        self.has_fallen &= !told.has_room() && !load.has_lately_stalled;
+        if self.has_lost_capacity(load, windows.0, now) {
+            (self.moved_at, self.has_fallen, self.easy_per_s) = (now, true, [self.per_s; 2]);
+        }
+        shares.kept = if now - self.moved_at < MOVING_FOR { Share::NONE } else { Share::ALL };
         shares.wanted = share_of(room - other, own).min(shares.slow).min(shares.kept);
         // So few traces fill no window and show no rate. If their hosts answer late all the same, a peer may do better.
         if windows.0.are_hosts_very_late() && load.are_many_heard_slowly && load.traces < FEW_TRACES {
@@ -351,9 +373,12 @@ impl Capacity {
             (Bottleneck::Commits, done(rates))
         } else if self.has_standing_queue(now) && !commits.is_out(now) {
             (Bottleneck::Pulls, done(rates).max(pulls.per_s()))
+        } else if pulls.are_hosts_very_late() && done(rates) < SLOWED_TO * self.easily_stored_per_s(now) {
+            // The answers to its closing rounds wait to be read, so its seals never reach their window.
+            (Bottleneck::Pulls, done(rates))
         } else {
             self.bottleneck = Bottleneck::None;
-            return self.grow(elapsed, now);
+            return self.grow(pulls.is_queue_here_now(), elapsed, now);
         };
         if self.measured_for < BEGUN_WITH || self.per_s.is_infinite() {
             (self.per_s, self.measured_for) = (done_per_s.max(done(self.lately_per_s)), BEGUN_WITH);
@@ -364,15 +389,18 @@ impl Capacity {
         (self.bottleneck, self.measured_at) = (bottleneck, now);
     }
 
-    /// While no work waits, what was measured counts for ever less.
-    fn grow(&mut self, elapsed: Micros, now: Instant) {
+    /// While no work waits, what was measured counts for ever less. Where the shares set the load, it rises with that guess.
+    /// Hosts' answers then queue seconds before any seal does, and show that little is to spare.
+    fn grow(&mut self, do_answers_queue: bool, elapsed: Micros, now: Instant) {
+        let [pulled, committed] = self.lately_per_s;
+        let sets_load = self.shares().highest_shed().is_some() || self.has_fallen;
         let growth = match now - self.measured_at < PROBED_FOR {
             _ if self.per_s < self.best_per_s && self.shares().highest_shed().is_some() => RECOVERY,
+            _ if sets_load && do_answers_queue && self.per_s > IN_A_FLOOD.1 * committed => 0.0,
             true => GROWTH.0,
             false => GROWTH.1,
         };
-        let [pulled, committed] = self.lately_per_s;
-        self.easy_per_s = if self.shares().has_room() { pulled } else { self.easy_per_s };
+        self.easy_per_s = if self.shares().has_room() { self.lately_per_s } else { self.easy_per_s };
         self.per_s = (self.per_s * (growth * seconds(elapsed)).exp()).max(pulled.min(committed));
         self.measured_for = (self.measured_for - elapsed / 3).max(Micros::ZERO);
         if now - self.measured_at > 3 * PROBED_FOR {
@@ -385,23 +413,30 @@ impl Capacity {
         self.per_s.max(done(self.usual_per_s))
     }
 
+    /// Zero for an heir, whose rates say nothing of its own speed.
+    fn easily_stored_per_s(&self, now: Instant) -> f64 {
+        if now - self.inherited_at > CALM_FOR { self.easy_per_s[0].min(self.easy_per_s[1]) } else { 0.0 }
+    }
+
     /// A trace that moves is pulled twice, so none does unless the last of them would be late.
-    fn share_to_keep(&self, Load { traces, export_wait, .. }: Load, now: Instant) -> Share {
-        let is_late = traces as f64 > self.per_s * seconds(export_wait + MOVED_AT.0);
-        let is_lasting = self.limited.has_lasted(MOVED_AT.1, now) && now - self.inherited_at > CALM_FOR;
-        let has_slowed = self.per_s < SLOWED_TO * self.easy_per_s;
-        if is_late && is_lasting && has_slowed {
-            share_of(self.per_s * seconds(KEPT), traces as f64)
-        } else {
-            Share::ALL
-        }
+    fn has_lost_capacity(&self, load: Load, pulls: &Pulls, now: Instant) -> bool {
+        let is_late = load.traces as f64 > self.per_s * seconds(load.export_wait + MOVED_AT.0);
+        let is_own = !load.awaits_roster && !load.has_lately_stalled && now - self.inherited_at > CALM_FOR;
+        // A store that slows down for every coordinator is behind only until more seals are on their way.
+        let lasting = if pulls.is_queue_here() { MOVED_AT.1 } else { FLOOD_BACKLOG.1 };
+        let has_slowed = |per_s: f64, spell: Spell| self.per_s < SLOWED_TO * per_s && spell.has_lasted(lasting, now);
+        // Its peers may be about to find the same pulls too many. Only a fall in commits is surely its own, and counts sooner.
+        let (pulled, stored) = (self.easy_per_s[0], self.easily_stored_per_s(now));
+        (is_late && is_own && self.bottleneck != Bottleneck::None)
+            && (has_slowed(pulled, self.limited) || has_slowed(stored, self.heard_late))
     }
 
     /// A burst, a failover, a stall and an outage each leave a backlog too, but one that drains.
     fn has_flood_backlog(&self, load: Load, waiting: u64, now: Instant) -> bool {
+        let delay = if load.has_lately_stalled { FLOOD_DELAY.1 } else { FLOOD_DELAY.0 };
         (self.bottleneck != Bottleneck::None && waiting >= FLOOD_BACKLOG.0)
             && self.waiting.has_lasted(FLOOD_BACKLOG.1, now)
-            && load.traces as f64 > self.proven_per_s() * seconds(load.export_wait + FLOOD_DELAY)
+            && load.traces as f64 > self.proven_per_s() * seconds(load.export_wait + delay)
     }
 
     /// The arrivals a second that bring so many traces to the wanted delay, within these shares of the capacity.

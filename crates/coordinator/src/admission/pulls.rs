@@ -97,6 +97,11 @@ impl Pulls {
         self.unqueued_for[0] < LATELY
     }
 
+    /// The same within the time of a walk.
+    pub(crate) fn is_queue_here_now(&self) -> bool {
+        self.unqueued_for[0] < DOUBLES_IN
+    }
+
     /// Whether they are so late that a seal which kept to its deadline would give up on them.
     pub(crate) fn are_hosts_very_late(&self) -> bool {
         self.are_hosts_late() && self.round_trip > self.usual_round_trip.unwrap_or_default() + 2 * LATE_BY

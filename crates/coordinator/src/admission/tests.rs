@@ -33,6 +33,10 @@ struct Rig {
     lost: f64,
     is_store_out: bool,
     crowded_share: f64,
+    has_lately_stalled: bool,
+    /// Hosts answer this much later.
+    queueing: Micros,
+    are_rounds_unread: bool,
     /// The shard of every second ticket has no leader.
     is_half_out: bool,
     arrivals: Arrivals,
@@ -97,7 +101,10 @@ impl Rig {
             (left, self.begun) = (left - PULL, self.begun + 1);
             self.settling.push_back(ticket);
         }
-        while let Some(ticket) = self.settling.pop_front_if(|&mut it| self.traces[it as usize].1 + WAIT <= self.now) {
+        while let Some(ticket) = self
+            .settling
+            .pop_front_if(|&mut it| self.traces[it as usize].1 + WAIT <= self.now && !self.are_rounds_unread)
+        {
             let sent = self.commits.push(seal(ticket, self.traces[ticket as usize].0), self.now);
             self.sent.extend(sent.map(|seal| seal.attempt.ticket));
         }
@@ -116,14 +123,15 @@ impl Rig {
     }
 
     fn review(&mut self, is_full: bool) {
-        let round_trip = if is_full { 3 * ROUND_TRIP } else { ROUND_TRIP };
+        let round_trip = self.queueing + if is_full { 3 * ROUND_TRIP } else { ROUND_TRIP };
         self.pulls.end_period((Some(round_trip), round_trip), [self.begun, 0], PERIOD);
         self.commits.is_queue_here = self.pulls.is_queue_here();
         self.commits.highest_shed = self.capacity.shares().highest_shed();
         self.commits.end_period(PERIOD, self.now);
         let (traces, queued) = (self.traces.len() as u64 - self.ended, self.queued.iter().flatten().count() as u64);
-        let (arrivals, crowded_share) = (self.arrivals, self.crowded_share);
-        let load = Load { arrivals, traces, queued, export_wait: WAIT, crowded_share, ..Load::default() };
+        let Self { arrivals, crowded_share, has_lately_stalled, .. } = *self;
+        let load =
+            Load { arrivals, traces, queued, export_wait: WAIT, crowded_share, has_lately_stalled, ..Load::default() };
         self.capacity.end_period(load, (&self.pulls, &self.commits), PERIOD, self.now);
         self.told.push_front(self.capacity.shares());
         let Some(highest) = self.capacity.flooded_rank() else { return };
@@ -211,6 +219,68 @@ fn a_coordinator_that_loses_three_quarters_of_its_link_soon_gives_its_traces_to_
     rig.run(2, [0.25, 0.25]);
     let Shares { wanted, slow, kept, .. } = rig.capacity.shares();
     assert!(wanted.fraction() < 0.1 && kept.fraction() < 0.4 && slow == Share::ALL, "{:?}", rig.capacity.shares());
+}
+
+#[test]
+fn a_coordinator_that_has_lost_its_capacity_gives_all_its_traces_away_once_and_stands_by_that() {
+    let mut rig = Rig::default();
+    rig.run(20, [0.25, 0.25]);
+    (rig.lost, rig.queueing) = (0.75, millis(300));
+    rig.run(20, [0.25, 0.25]);
+    let kept = Vec::from_iter(rig.told.iter().rev().skip(200).map(|shares| shares.kept));
+    let moving = kept.iter().position(|&it| it < Share::ALL).unwrap();
+    assert!(moving < 20 && kept[moving..moving + 25] == [Share::NONE; 25], "{kept:?}");
+    assert!(kept[100..].iter().all(|&it| it == Share::ALL), "{kept:?}");
+}
+
+#[test]
+fn a_starved_coordinator_gives_its_traces_away_though_no_seal_gets_as_far_as_its_window() {
+    let kept = |has_lately_stalled| {
+        let mut rig = Rig { has_lately_stalled, ..Rig::default() };
+        rig.run(20, [0.25, 0.25]);
+        (rig.queueing, rig.are_rounds_unread) = (millis(400), true);
+        rig.run(1, [0.25, 0.25]);
+        rig.capacity.shares().kept
+    };
+    assert_eq!([kept(false), kept(true)], [Share::NONE, Share::ALL]);
+}
+
+/// The first peer to finish its own would get the others' backlogs, which are late already.
+#[test]
+fn the_backlog_of_a_burst_stays_where_it_is() {
+    let mut rig = in_a_storm();
+    rig.run(5, [0.0, 3.0]);
+    rig.run(7, [0.1, 0.1]);
+    assert!(rig.commits.waiting() > 10 * CAPACITY as usize);
+    assert_eq!(rig.capacity.shares().kept, Share::ALL);
+}
+
+#[test]
+fn amid_stalls_a_backlog_of_a_few_seconds_is_no_flood() {
+    let mut rig = Rig { has_lately_stalled: true, ..in_a_storm() };
+    rig.run(10, [0.5, 0.5]);
+    let (first, rest) = (rig.run(1, [5.0, 0.5]), rig.run(20, [0.53, 0.5]));
+    assert_eq!((first.refused, rest.refused), ([0; 2], [0; 2]));
+    assert!(rig.run(20, [1.5, 0.5]).refused[0] > 0, "no backlog grows for ever");
+}
+
+#[test]
+fn a_flood_that_crowded_hosts_hold_down_raises_no_capacity_while_answers_queue() {
+    let mut rig = Rig { queueing: millis(70), ..in_a_storm() };
+    rig.run(20, [2.0, 0.3]);
+    rig.crowded_share = 0.5;
+    rig.run(20, [2.0, 0.3]);
+    assert!(rig.capacity.per_s().unwrap() < 12.0 * CAPACITY as f64, "{:?}", rig.capacity.per_s());
+}
+
+#[test]
+fn crowded_hosts_end_no_wait_while_their_coordinator_hears_them_late() {
+    let can_skip = |queueing_ms| {
+        let mut rig = Rig { crowded_share: 0.5, queueing: millis(queueing_ms), ..in_a_storm() };
+        rig.run(10, [0.35, 0.35]);
+        rig.capacity.can_skip_waits(5_000, rig.now)
+    };
+    assert_eq!([can_skip(0), can_skip(200)], [true, false]);
 }
 
 fn after_an_outage() -> Rig {

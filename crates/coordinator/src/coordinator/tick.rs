@@ -79,6 +79,7 @@ impl Coordinator {
             inherited: self.stats.inherited,
             export_wait: Micros::from(settings.export_delay).min(DEADLINE) * 9 / 10,
             awaits_roster: !fleet.has_roster() && fleet.resumed_at <= fleet.woke_at,
+            has_lately_stalled: self.clock.has_lately_stalled(),
             are_many_heard_slowly: fleet.are_many_heard_slowly(*now),
             crowded_share: fleet.crowded_share(*now),
         };
@@ -95,6 +96,7 @@ impl Coordinator {
             committed,
             traces,
             backlog,
+            crowded = load.crowded_share,
             ?shares,
             "reviewed admission"
         );
