@@ -59,6 +59,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 
 - [One rule for admission](one-rule-for-admission.md)
 - [Stalls are no shortage](stalls-are-no-shortage.md)
+- [Move once, and at once](move-once-and-at-once.md)
 - [A failover at full size](a-failover-at-full-size.md)
 - [Pressure on one machine](pressure-on-one-machine.md)
 - [An overload that keeps its errors in time](admission-without-collections.md)

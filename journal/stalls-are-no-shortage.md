@@ -67,7 +67,7 @@ With links, all but one of those 137 came long after the move. The slow coordina
 
 ## Where it stands
 
-No row has had three runs of three, and none ran on the last commit or on a quiet machine. "Before" is the program without this work, and "on the way" one with part of it.
+[A later entry](move-once-and-at-once.md) has newer runs. Here no row has had three runs of three, and none ran on the last commit or on a quiet machine. "Before" is the program without this work, and "on the way" one with part of it.
 
 | Scenario | Links | CPU |
 | --- | --- | --- |
