@@ -139,3 +139,7 @@ So: **with 24 hosts on a machine, and the coordinators on the machines that lose
 ## The fifth question: what lets a survivor's link carry the failover?
 
 Only real links and a real tunnel show what packets cost. So, on 66 machines, thinned: **does one frame for each round, a slower start of inherited traces, or refusing slow traces in place of their holds keep a survivor from collapsing?**
+
+## The sixth question: do the other faults hold with those cures?
+
+The zone's loss has one run with them, and twice the storm and an upgrade amid churn have none. Each needs 2,000 real links on every coordinator, so this takes the same 66 machines.
