@@ -9,7 +9,6 @@ We did not also raise the default. A folder or a backup of 0.6.0 opens at cluste
 
 | Deleted | It served |
 | --- | --- |
-| The store's `twins.rs` | A pool that 0.6.0 took over from a provisional name |
 | `TELLS_IF_LISTED` and `TAKES_LINKED` | Peers that lack two messages about certificates |
 | `CANNOT_VET` | Hosts that cannot vet a baseline. While one answered, the API took candidates that nobody had vouched for. |
 | The indexer's look at its leader's terms | A leader of 0.6.0 |
@@ -24,3 +23,5 @@ We did not also raise the default. A folder or a backup of 0.6.0 opens at cluste
 
 **Checked** by rolling a loaded cluster from 0.7.0 to this build, back and forward (`upgrade-short` at 60 requests a second). The judge reported 53 wrong statuses, and the judge was wrong:
 the two releases give a revision different fields, so it counted that revision twice. With that mended it found nothing. No program of 0.6.0 was run; its refusal is tested with its greeting's bytes.
+
+The store's `twins.rs` was deleted too, and then put back. A reviewer showed that it serves a pool, which outlives the 0.6.0 program that took it over. Without it the ledger would count that pool's earlier triggers twice.

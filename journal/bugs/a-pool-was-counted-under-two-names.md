@@ -9,4 +9,4 @@
 **Fix.** The fleet's leader subtracts from such a status what the same pool has reported under its other name. Making the pool foreign to 0.6.0 would have lost its pending triggers.
 The subtraction ends when the roster forgets the other name, a week after its removal.
 
-The fix and its test [went with the support for 0.6.0](../dropping-old-programs.md).
+**Test.** `a_pool_that_reports_under_a_provisional_name_and_its_own_is_counted_once`.

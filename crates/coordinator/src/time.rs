@@ -26,7 +26,7 @@ pub(crate) const SILENCE: Micros = millis(1000);
 /// A link that is open can stall for this long, so a revision with time to spare lists no host for less.
 pub(crate) const STALL: Micros = millis(2000);
 /// A trace that is not sealed this long after its trigger is put to every host, which pins it. With a round's interval
-/// (200 ms), a flush (100 ms) and an agent's rest (100 ms), that keeps promise 2 with 0.9 s to spare.
+/// (200 ms), a flush (200 ms) and an agent's rest (100 ms), that keeps promise 2 with 0.8 s to spare.
 pub(crate) const WALK_LIMIT: Micros = millis(700);
 /// The seal's one deadline, from the trigger. Of the promised 10 s, it leaves 3 for a commit across a store's election.
 pub(crate) const DEADLINE: Micros = millis(7000);

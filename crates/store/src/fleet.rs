@@ -26,6 +26,7 @@ mod stays;
 #[cfg(test)]
 mod tests;
 mod thresholds;
+mod twins;
 mod unaccounted;
 mod unnamed;
 mod view;

@@ -10,7 +10,8 @@ use super::pin::Hold;
 /// A trigger that is offered later than this is unlikely to be pinned on other hosts within the promised 2 s.
 const LATEST_OFFER_MS: u64 = 1_000;
 /// A coordinator that sheds nothing may only be reading a burst, and then needs no more than the rest of those 2 s.
-pub const LAST_CHANCE_MS: u64 = 1_500;
+/// In a large fleet, the offer's beat, a round and the round's beat take 200 ms each.
+pub const LAST_CHANCE_MS: u64 = 1_300;
 
 impl Agent {
     /// Holds the traces of the roll calls among the `newest` answers that the link is owed. An answer pins them itself, but it

@@ -12,7 +12,7 @@ use super::pin::Pin;
 /// With the 700 ms that it takes to notice a silence, this outlasts a stall of 2 s.
 const STALL_MS: u64 = 1_600;
 /// A coordinator that is found silent this long after a trigger had first called the roll on every host.
-const PINNED_AFTER_MS: u64 = 1_700;
+const PINNED_AFTER_MS: u64 = 1_800;
 /// A dead coordinator's spans are only on their hosts. So an error waits only if a silence has ended within this time.
 const STALLS_RECUR_MS: u64 = 30_000;
 

@@ -34,8 +34,13 @@ pub fn whole_after_ms(outcome: &Outcome, sighting: Sighting) -> Option<u32> {
         NEVER => NEVER,
         ms => ms.saturating_sub(counted_from_ms(outcome, sighting)),
     };
+    (outcome.is_read || !must_be_read(outcome, sighting)).then_some(complete_ms.min(whole_ms))
+}
+
+/// Whether the polls cannot tell if it was whole in time, since it was stored in time with gaps.
+pub fn must_be_read(outcome: &Outcome, sighting: Sighting) -> bool {
     let is_on_time = sighting.readable_ms.saturating_sub(counted_from_ms(outcome, sighting)) <= DEADLINE_MS;
-    (outcome.is_read || complete_ms <= DEADLINE_MS || !is_on_time).then_some(complete_ms.min(whole_ms))
+    is_on_time && complete_after_ms(outcome, sighting) > DEADLINE_MS
 }
 
 /// The time from a trigger to its pin on one host, less the stalls that no product could avoid.

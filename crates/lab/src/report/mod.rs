@@ -91,7 +91,7 @@ pub struct Figures {
     pub whole_in_10s: Option<f64>,
     pub not_whole_in_10s: u64,
     pub never_whole: u64,
-    /// Stored in time with gaps, and not read back. They are left out of `whole_in_10s`.
+    /// Stored in time with gaps, and not read back. `whole_in_10s` takes them to be like those that were read.
     pub wholeness_unknown: u64,
     pub stored_p50_ms: Option<u32>,
     pub stored_p99_ms: Option<u32>,
@@ -292,11 +292,35 @@ impl Cost {
     }
 }
 
+/// The traces that were stored in time with gaps, and were read back.
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    read: u64,
+    not_whole: u64,
+}
+
+impl Sample {
+    /// Every refused or late trace is known, so to leave the unread ones out would count those many times over.
+    fn share_whole(self, all: u64, not_whole: u64, unread: u64) -> Option<f64> {
+        let unread_not_whole = unread as f64 * self.not_whole as f64 / self.read.max(1) as f64;
+        (all > 0 && (unread == 0 || self.read > 0)).then(|| 1.0 - (not_whole as f64 + unread_not_whole) / all as f64)
+    }
+}
+
+#[test]
+fn unread_traces_count_as_the_read_ones_do() {
+    // Of 1,000 traces, 100 were refused. Ten of the others were read, and one of those lacked a span.
+    let share = Sample { read: 10, not_whole: 1 }.share_whole(1_000, 101, 890).unwrap();
+    assert!((share - 0.81).abs() < 1e-9, "{share}");
+    assert_eq!(Sample::default().share_whole(1_000, 100, 900), None);
+    assert_eq!(Sample::default().share_whole(1_000, 500, 0), Some(0.5));
+}
+
 impl Figures {
     /// Requests that ran on count toward `complete_in_10s` and the waits only where `ran_on` is set, and alone.
     fn of<'a>(audit: &Audit, outcomes: impl Iterator<Item = &'a Outcome>, ran_on: bool) -> Self {
         let (mut figures, mut waits, mut timed, mut in_time) = (Self::default(), Vec::new(), 0u64, 0u64);
-        let mut waits_after_end = Vec::new();
+        let (mut waits_after_end, mut sample) = (Vec::new(), Sample::default());
         for outcome in outcomes {
             figures.flagged += 1;
             figures.stored += u64::from(matches!(outcome.fate, Fate::Stored | Fate::Expired));
@@ -307,7 +331,12 @@ impl Figures {
             figures.never_whole += u64::from(!may_be_whole);
             if deadlines::ran_on(outcome, sighting) == ran_on {
                 timed += 1;
-                match deadlines::whole_after_ms(outcome, sighting) {
+                let whole_ms = deadlines::whole_after_ms(outcome, sighting);
+                if outcome.is_read && deadlines::must_be_read(outcome, sighting) {
+                    sample.read += 1;
+                    sample.not_whole += u64::from(whole_ms > Some(DEADLINE_MS));
+                }
+                match whole_ms {
                     Some(ms) => figures.not_whole_in_10s += u64::from(ms > DEADLINE_MS),
                     None => figures.wholeness_unknown += 1,
                 }
@@ -324,9 +353,8 @@ impl Figures {
         }
         let [stored_p50_ms, stored_p99_ms, stored_max_ms] = [0.5, 0.99, 1.0].map(|share| percentile(&mut waits, share));
         let complete_in_10s = (timed > 0).then(|| in_time as f64 / timed as f64);
-        let judged = timed - figures.wholeness_unknown;
         Self {
-            whole_in_10s: (judged > 0).then(|| (judged - figures.not_whole_in_10s) as f64 / judged as f64),
+            whole_in_10s: sample.share_whole(timed, figures.not_whole_in_10s, figures.wholeness_unknown),
             missed: timed - in_time,
             complete_in_10s,
             stored_p50_ms,

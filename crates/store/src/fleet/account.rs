@@ -173,12 +173,16 @@ pub(super) fn close(ledger: Ledger) -> Ledger {
     })
 }
 
-pub(super) fn add(mut sum: Ledger, more: Ledger) -> Ledger {
+pub(super) fn add(sum: Ledger, more: Ledger) -> Ledger {
+    combine(sum, more, u64::saturating_add)
+}
+
+pub(super) fn combine(mut sum: Ledger, more: Ledger, each: fn(u64, u64) -> u64) -> Ledger {
     for (sum, more) in sum.iter_mut().zip(more) {
         let sums =
             [&mut sum.fired, &mut sum.merged, &mut sum.stored, &mut sum.dismissed].into_iter().chain(&mut sum.refused);
         let more = [more.fired, more.merged, more.stored, more.dismissed].into_iter().chain(more.refused);
-        sums.zip(more).for_each(|(sum, more)| *sum = sum.saturating_add(more));
+        sums.zip(more).for_each(|(sum, more)| *sum = each(*sum, more));
     }
     sum
 }

@@ -18,6 +18,7 @@ const LONGEST_INHERITED_WAIT_MS: u64 = 5000;
 pub struct Dispatcher {
     balancer: Balancer,
     sealers: Sealers,
+    pub(crate) twins: super::twins::Twins,
     /// When each coordinator that has weight last synced.
     synced_ms: BTreeMap<Text, u64>,
     /// When this node applied each trigger, whether or not it led.

@@ -241,6 +241,7 @@ impl Context {
         let unix_ms = self.now_us() / 1000;
         Dispatcher::screen_goodbyes(&replica.fleet.lock().fleet, &mut sync);
         replica.fleet.lock().fleet.screen_statuses(&mut sync);
+        self.dispatcher.lock().twins.screen(&replica.fleet.lock().fleet, &mut sync);
         if replica.fleet.lock().fleet.has_new_pool(&sync) {
             let _registering = self.registering.lock().await;
             // The log may still hold a registration whose request was given up. An empty sync is applied after it.

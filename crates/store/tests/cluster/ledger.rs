@@ -163,3 +163,18 @@ async fn traces_that_a_shard_loses_after_they_were_counted_count_as_lost() {
     }))
     .await;
 }
+
+#[tokio::test]
+async fn a_pool_that_reports_under_a_provisional_name_and_its_own_is_counted_once() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let (mut writer, provisional) = (cluster.writer(), "host.provisional-01234567");
+    for (name, epoch, fired, total) in
+        [(provisional, 1, 50, 50), ("host", 1, 53, 53), (provisional, 1, 60, 60), ("host", 2, 1, 61)]
+    {
+        let mut sync = host_sync(name, epoch, OpenTriggers::default());
+        let status = &mut sync.statuses[0].status;
+        (status.sequence, status.ledger[Class::Error as usize].fired) = (fired, fired);
+        writer.ask(StoreRequest::Sync(sync.into())).await;
+        assert_eq!(cluster.answer(0, "/api/v1/ledger").await.1["error"]["fired"], total);
+    }
+}
