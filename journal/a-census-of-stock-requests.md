@@ -42,7 +42,7 @@ A trace enters the fleet once. So hosts list each stock request as an entry or a
 - **A stray is no fair sample.** Long jobs would teach an inner operation that it is seldom inner, and its errors would take pins. So a stray's finding teaches only if it shows an outside caller.
 - **The rates are amended, and do not wait.** A report that waited for its census would leave every point of every stock fleet incomplete for ten more seconds. The next report instead moves the operation's requests of that interval to `unattributed`.
 
-The census has a price. One request from inside the fleet in five minutes now ends an entry's standing for certain, and its survived errors are stored meanwhile.
+The census has a price. One request from inside the fleet in five minutes now ends an entry's standing, unless a browser's trace with the same operations takes its look, and its survived errors are stored meanwhile.
 
 `storm-stock --hosts 24 --coordinators 2 --stores 1` ran with each seed before and after, both at once on four cores of a crowded machine:
 

@@ -88,7 +88,8 @@ impl TriggerNote {
                 && gap.host.as_ref().is_none_or(|host| host == silent || RosterEntry::stands_for_many(host))
         };
         // A second host's loss fires nothing for a trace that is flagged already.
-        let is_open = |gap: &Gap| may_be_its(gap) || matches!(gap.reason, GapReason::Crashed | GapReason::Unreachable);
+        let is_open =
+            |gap: &Gap| may_be_its(gap) || matches!(gap.broad_reason(), GapReason::Crashed | GapReason::Unreachable);
         let may_clear = !silent.is_empty() && self.cause.error != Cause::REQUEST_FAILED;
         match self.category() {
             Category::Undecided if may_clear && !gaps.iter().any(is_open) => Category::Cleared,
@@ -118,8 +119,9 @@ fn a_revision_is_cleared_once_no_gap_may_be_the_silent_hosts_and_nothing_else_ha
         assert_eq!(Category::of(std::slice::from_ref(&lost), &gaps), expected, "{gaps:?}");
     }
     // A second host that fell silent fires nothing for a trace that is flagged already.
-    for reason in [GapReason::Crashed, GapReason::Unreachable] {
-        let gaps = [Gap { host: Some("consumer".into()), reason, cause: None, detail: "".into(), parent_span: 0 }];
+    for (reason, detail) in [(GapReason::Crashed, ""), (GapReason::Unreachable, ""), (GapReason::Late, Gap::NO_ANSWER)]
+    {
+        let gaps = [Gap { host: Some("consumer".into()), reason, cause: None, detail: detail.into(), parent_span: 0 }];
         assert_eq!(Category::of(std::slice::from_ref(&lost), &gaps), Category::Undecided);
     }
     let aborted = note(Class::Error, Cause { is_undecided: true, ..Cause::default() });

@@ -215,7 +215,8 @@ fn a_coordinator_with_far_too_little_memory_soon_ends_its_revisits() {
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: a slow coordinator")]
 fn known_issue_a_pin_is_in_time_beside_a_slow_coordinator() {
-    let fails = some_seed_shows(Scenario::slow, &[10034, 547, 1526], |found| found.check == Check::PinnedLate);
+    let fails =
+        some_seed_shows(Scenario::slow, &[975000207, 975000531, 975000902], |found| found.check == Check::PinnedLate);
     assert!(
         !fails,
         "KNOWN ISSUE: a slow coordinator that has asked the origin keeps the trace, and calls its roll late"

@@ -115,3 +115,16 @@ impl Census {
         (chosen, strays)
     }
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE")]
+fn known_issue_a_browsers_trace_hides_no_call_between_the_same_two_entries() {
+    let (mut census, [browsers, gateways]) = (Census::default(), [1, 2].map(Fingerprint));
+    for operation in [3, 5] {
+        let traces = [browsers, gateways].into_iter().collect();
+        census.add(HostId(operation), Tally { operation, are_calls: false, traces }, Instant::START);
+    }
+    let (chosen, _) = census.due(millis(6_000), Instant::START + millis(15_000));
+    assert!(chosen.contains(&browsers));
+    assert!(chosen.contains(&gateways), "KNOWN ISSUE: one trace of each shape is looked at in a minute");
+}

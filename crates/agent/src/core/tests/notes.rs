@@ -91,6 +91,23 @@ fn a_followed_trace_is_noted_again_while_a_visit_of_it_runs() {
     assert_eq!(renewed(&mut rig), [third]);
 }
 
+#[test]
+#[should_panic(expected = "KNOWN ISSUE")]
+fn known_issue_an_exporters_visit_is_still_noted_after_six_minutes() {
+    let mut rig = Rig::new(1 << 20);
+    rig.ingest(Batch { records: &begin(1, 1, 0), ..Batch::new(Feed::Exporter { delay_ms: 700 }) });
+    let [early, late] = [100_000, 260_000].map(|ms| {
+        (0..ms / 1_000).for_each(|_| rig.wait(1_000));
+        follow(&mut rig, &[], 0);
+        rig.sent.clear();
+        let since_ms = rig.now.ms - 10_000;
+        follow(&mut rig, &[1], since_ms);
+        rig.sent.iter().any(|(_, it)| matches!(it, ToCoordinator::Notes(notes) if !notes.running.is_empty()))
+    });
+    assert!(early);
+    assert!(late, "KNOWN ISSUE: the agent gives up on the visit, and its pool still has it");
+}
+
 fn say_goodbye(rig: &mut Rig) -> Box<backtrail_wire::link::Goodbye> {
     rig.agent.goodbye(rig.now, false);
     rig.sent.extend(rig.agent.output(0).drain(..).map(|message| (0, message)));
