@@ -90,8 +90,33 @@ The overlay now notes the sender of each slot, and follows a blocked sender too.
 | `make(chan int, 1)` | 53 to 65 ns, 1 allocation | 118 to 150 ns, 3 |
 | `make(chan error, 1)` | 92 to 103 ns, 2 allocations | 135 to 142 ns, 3 |
 
-Each slot also takes 16 bytes. A buffered `chan struct{}` has no notes: its values hold no job, and a semaphore would tie each poller to a request.
+Each slot also took 16 bytes. A buffered `chan struct{}` has no notes: its values hold no job, and a semaphore would tie each poller to a request.
 
-A worker may take its job and then an object from a pool that is a channel. So a goroutine also keeps the last giver that woke it, which counts if the later one has ended.
+### Several requests may own a job
 
-Three cases are left, and in each the same events fit a worker that does its own work: a job that comes through shared memory, a call after the giver has ended, and a queued job after which the worker has taken another request's value.
+A worker may take its job and then an object from a pool that is a channel. The runtime cannot tell which of the two values is the job.
+
+**Wrong guess.** A goroutine at first kept its last giver and its last waker. The gap went to the first of them that was open, and only the last giver went on with a value. A review found two false `complete`s that the overlay had not had before it followed queues. The pool's open request took the gap from the job's, and a second stage lost the job's request even if the pool's had ended.
+The fix showed a third: work that outlived its request lost its late gap to any open request whose value it had taken from a buffer.
+
+| Option | Result |
+| --- | --- |
+| Pass on both givers, and give both the gap | Not built. A second stage has a waker of its own, so two places still lose a request. Ended requests would displace a queued job's too. |
+| Every open giver | Not built. Each channel operation would allocate under the channel's lock, at a cost that grows with the open requests. |
+| The last waker, and the three newest givers that are still open | Chosen. |
+
+The waker follows the rule from before queues were followed, so no number of queued values displaces it. A mark says whether its request has ended, and an ended one takes none of the other three places. All four go with each value, so a slot takes 32 bytes.
+Each open giver gets the gap, and so does the ended request that started the goroutine. A goroutine of an open request passes on only that request, and gives only it the gap.
+
+On a shared machine, in three alternating runs, a marked goroutine's buffered send and receive took 76 to 85 ns, against 57 to 71 ns with one mark a slot. Making a channel cost the same.
+
+More givers mean more needless gaps, and two rules bound them. A request gets one gap from workers, however many calls they make. The goroutines of an HTTP/1 client's connection pass on no marks: a test showed that they gave a poller's calls to an open request that had used the same connection. That also ends the rare gap that was right by chance, when such a request had given its job through shared memory.
+A worker that batches the values of open requests, such as a log shipper, still gives up to four of them a needless gap with each call, unless it uses `Transport`. Before, it gave one.
+
+These cases are left, and the known issue's test shows each:
+
+- The job comes through shared memory. A buffered `chan struct{}` or a closed channel carries no mark either.
+- The call comes after the giver has ended.
+- The worker has since received the marks of three other open requests, and the job's request is no longer its last waker. One value can bring several marks.
+- Another request started the worker and is still open. That one gets the gap. Counting givers there would give a neighbour a gap whenever a request's own goroutine has used a pool.
+- The worker leaves the call to `time.AfterFunc`, which carries only its own mark.

@@ -57,7 +57,7 @@ type serving struct {
 	inner *http.Request
 	// route is the pattern that the span's attribute has.
 	route                                  string
-	formerMark                             any
+	formerMark                             *visits.Mark
 	isBoundary, isKept, ownsSpan, hasEnded bool
 }
 

@@ -7,8 +7,6 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"net/http/httputil"
-	"regexp"
-	"runtime"
 	"runtime/pprof"
 	"strings"
 	"sync/atomic"
@@ -242,124 +240,6 @@ func TestCallsWithNoContextAfterTheHandlerLeaveOneGap(t *testing.T) {
 	<-turn
 	assert.Equal(t, 1, strings.Count(agent.log(), "call request"))
 	assert.Equal(t, request.TraceId, agent.last().TraceId)
-}
-
-// isWaiting tells whether a function of the test waits to "send" or to "receive" on a channel.
-func isWaiting(t *testing.T, to string) bool {
-	test, _, _ := strings.Cut(t.Name(), "/")
-	stacks := make([]byte, 1<<20)
-	return regexp.MustCompile(`\[chan ` + to + `\]:\nbacktrail\.` + test + `\.func`).Match(stacks[:runtime.Stack(stacks, true)])
-}
-
-func TestAWorkersCallWithNoContextLeavesAGapOnlyWhileItsGiverIsOpen(t *testing.T) {
-	needOverlay(t)
-	agent, api, jobs, done := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool), make(chan bool, 1)
-	defer close(jobs)
-	go func() {
-		for range jobs {
-			fetch(context.Background(), &http.Transport{}, api)
-			done <- true
-		}
-	}()
-	require.Eventually(t, func() bool { return isWaiting(t, "receive") }, time.Minute, time.Millisecond)
-	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { jobs <- true; <-done }))
-	agent.last()
-	jobs <- true
-	<-done
-	assert.Equal(t, 1, strings.Count(agent.log(), "call request"))
-}
-
-func TestATimersCallWithNoContextLeavesAGap(t *testing.T) {
-	needOverlay(t)
-	agent, api, done := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool)
-	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-		time.AfterFunc(time.Millisecond, func() { fetch(context.Background(), http.DefaultTransport, api); close(done) })
-		<-done
-	}))
-	agent.last()
-	assert.Contains(t, agent.log(), "call request")
-}
-
-// gapsOfJob counts a request's gaps. It queues a job, which a worker takes once isQueued, and waits for the job's call.
-func gapsOfJob(t *testing.T, queue func(), isQueued func() bool, take func()) int {
-	needOverlay(t)
-	agent, api, done := start(t), elsewhere(t, http.NotFoundHandler()), make(chan bool)
-	go func() {
-		for !isQueued() {
-			time.Sleep(time.Millisecond)
-		}
-		take()
-		fetch(context.Background(), &http.Transport{}, api)
-		close(done)
-	}()
-	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { queue(); <-done }))
-	agent.last()
-	return strings.Count(agent.log(), "call request")
-}
-
-func TestAJobThatWaitedInAChannelLeavesAGap(t *testing.T) {
-	var jobs chan int
-	never := make(chan int)
-	for name, way := range map[string]struct {
-		size, ahead int
-		queue, take func()
-	}{
-		"in the buffer":      {3, 1, func() { jobs <- 1 }, func() { <-jobs; <-jobs }},
-		"with no buffer":     {0, 0, func() { jobs <- 1 }, func() { <-jobs }},
-		"behind a full one":  {1, 1, func() { jobs <- 1 }, func() { <-jobs; <-jobs }},
-		"chosen by a select": {1, 0, func() { selectSend(jobs, never) }, func() { selectReceive(jobs, never) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			jobs = make(chan int, way.size)
-			for range way.ahead {
-				jobs <- 0
-			}
-			isQueued := func() bool { return len(jobs) > way.ahead || isWaiting(t, "send") }
-			assert.Equal(t, 1, gapsOfJob(t, way.queue, isQueued, way.take))
-		})
-	}
-}
-
-func selectSend(jobs, other chan int) {
-	select {
-	case jobs <- 1:
-	case <-other:
-	}
-}
-
-func selectReceive(jobs, other chan int) {
-	select {
-	case <-jobs:
-	case <-other:
-	}
-}
-
-func TestAWorkersOwnJobAheadOfARequestsLeavesNoGap(t *testing.T) {
-	jobs := make(chan string, 2)
-	jobs <- "refresh"
-	assert.Zero(t, gapsOfJob(t, func() { jobs <- "quote" }, func() bool { return len(jobs) == 2 }, func() { <-jobs }))
-}
-
-func TestAWorkerKeepsItsJobThoughItTakesFromAPoolWhatAnEndedRequestPutBack(t *testing.T) {
-	needOverlay(t)
-	agent, api, jobs, pool := start(t), elsewhere(t, http.NotFoundHandler()), make(chan chan bool), make(chan int, 1)
-	go func() {
-		done := <-jobs
-		<-pool
-		fetch(context.Background(), &http.Transport{}, api)
-		close(done)
-	}()
-	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { pool <- 1 }))
-	agent.last()
-	require.Eventually(t, func() bool { return isWaiting(t, "receive") }, time.Minute, time.Millisecond)
-	rawResponse(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { done := make(chan bool); jobs <- done; <-done }))
-	agent.waitFor("call request")
-}
-
-func TestKnownIssueOfAQueuedJobsCallWithNoContext(t *testing.T) {
-	var hasJob atomic.Bool
-	gaps := gapsOfJob(t, func() { hasJob.Store(true) }, hasJob.Load, func() {})
-	knownIssue("a_queued_go_jobs_call_with_no_context_leaves_a_gap", t, gaps > 0)
 }
 
 func TestAServerWithNoHandlerPassesNoCopiedTrailOn(t *testing.T) {

@@ -39,6 +39,8 @@ type place struct {
 	responseStatus atomic.Int32
 	// writes counts the response's writes. It is zero unless the response owes bytes of its Content-Length.
 	writes atomic.Uint32
+	// mark is nil until a goroutine is marked as this request's.
+	mark atomic.Pointer[Mark]
 	// isOpen says that the place is in the table.
 	isOpen atomic.Bool
 
@@ -180,6 +182,9 @@ func (table *places) take(ended *place) bool {
 	wasOpen := ended.isOpen.Swap(false)
 	if wasOpen {
 		s.remove(ended)
+	}
+	if mark := ended.mark.Load(); mark != nil {
+		mark.hasEnded.Store(1)
 	}
 	return wasOpen
 }

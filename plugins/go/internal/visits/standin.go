@@ -88,6 +88,7 @@ func (open *place) succeed(standIn *place) bool {
 	}
 	open.visit, open.request, open.role, open.name = standIn.visit, open, standIn.role, standIn.name
 	open.responseStatus.Store(standIn.responseStatus.Load())
+	open.mark.Store(standIn.mark.Load())
 	open.boundary.Store(b)
 	standIn.visit.processor.places.put(open, standIn)
 	b.successor.Store(open)

@@ -29,26 +29,38 @@ func (p *Processor) CheckCall(call *http.Request) {
 	if call.Header[agent.ProcessHeader] != nil || strings.HasPrefix(call.Header.Get("User-Agent"), "OTel ") {
 		return
 	}
-	var owner *mark
-	var isQuery bool
 	if originIn(span).visit != 0 {
-		isQuery, _ = asHTTPQuery(p.places.get(span))
-	} else if owner = p.owner(); owner == nil {
+		if isQuery, _ := asHTTPQuery(p.places.get(span)); !isQuery {
+			p.leaveGap(owner{span: span}, parent)
+		}
 		return
-	} else {
-		span = owner.span
-		isQuery = slices.ContainsFunc(p.places.ofTrace(span.TraceID()), func(open *place) bool {
-			isQuery, address := asHTTPQuery(open)
-			return isQuery && isAddressOf(call.URL, address)
-		})
 	}
+	owners := p.owners()
+	if slices.ContainsFunc(owners, func(o owner) bool { return p.isQuerying(o.span.TraceID(), call.URL) }) {
+		return
+	}
+	for _, each := range owners {
+		p.leaveGap(each, parent)
+	}
+}
+
+// isQuerying reports whether the trace has an open query to a database at that address.
+func (p *Processor) isQuerying(id trace.TraceID, target *url.URL) bool {
+	return slices.ContainsFunc(p.places.ofTrace(id), func(open *place) bool {
+		isQuery, address := asHTTPQuery(open)
+		return isQuery && isAddressOf(target, address)
+	})
+}
+
+// leaveGap takes the call's traceparent, or nothing.
+func (p *Processor) leaveGap(o owner, parent string) {
 	// A proxy copies its own caller's header.
-	isCopy := false
+	span, isCopy := o.span, false
 	if request := p.places.get(span).openRequest(); request != nil {
 		own := request.span
 		span, isCopy = own.SpanContext(), own.Parent().IsRemote() && trail.Names(parent, own.Parent().SpanID())
 	}
-	if parent != "" && !isCopy || isQuery || owner != nil && !p.isInRequest(span) && owner.hasLateGap.Swap(true) {
+	if parent != "" && !isCopy || o.hasGap != nil && o.hasGap.Swap(true) {
 		return
 	}
 	p.call(p.places.get(span), span, &Headers{})

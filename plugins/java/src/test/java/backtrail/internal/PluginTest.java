@@ -128,6 +128,17 @@ class PluginTest {
         return sdk.getSdkTracerProvider().forceFlush().join(1, TimeUnit.MINUTES).isSuccess();
     }
 
+    /** A request that fails while the spool is being made still writes to the outbox. */
+    @Test
+    void aProcessThatGetsASpoolNeverLetsItsOutboxPostAFailure() throws ReflectiveOperationException {
+        start(Map.of());
+        Link link = Processor.current().link();
+        var express = Link.class.getDeclaredField("express");
+        express.setAccessible(true);
+        assertTrue(link.state().outlet() instanceof Spool);
+        assertFalse(((Express) express.get(link)).tidy());
+    }
+
     @Test
     void aSpanIsWhatTheStockExporterWouldSend() throws IOException {
         start(Map.of());
