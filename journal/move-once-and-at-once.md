@@ -21,6 +21,30 @@ I ran each row once with `--log backtrail_coordinator=debug`, and read each peri
 
 Each change but the two thirds has a test of `admission/` that fails without them all. The changes were not measured one by one.
 
+## Where it stands
+
+These are runs of 52e383a5 with fresh seeds, four rows at a time on a machine of 32 cores that ran nothing else. The capacity was 2,830 with links, and 3,476 to 4,070 with CPU.
+The figures in brackets are three runs of 04577e78. Other changes to the coordinator lie between the two commits.
+
+| Scenario | Links | CPU |
+| --- | --- | --- |
+| `pressure-zone` | 1 of 1 passes (3 of 3) | 2 of 2 pass (3 of 3) |
+| `pressure-slow` | 3 of 3 pass (6, 7 and 9 late) | 2 of 3 pass, and one has 6 late (88, 45 and 282 late) |
+| `pressure-twice` | 1 of 1 passes | 1 of 1 passes |
+| `pressure-thrice` | **0 of 2: 33 and 6,080 errors late,** and the second 18% short of the capacity (3 of 3 passed) | 3 of 3 pass (132, 69 and 93 errors late) |
+| `pressure-errors` | 2 of 2 pass | 0 of 2: 5% short, but 21 and 24% in the middle |
+| `pressure-stalls` | 7.6, 9.1 and 6.3% late, and one pin of 2,073 ms (9, 14 and 14%) | 49, 23 and 25% late; 0, 0 and 8,037 triggers refused; pins of up to 2.6 s (50, 55 and 44%; 21,000 to 30,000 refused) |
+| `pressure-burst` | 1 of 1 passes | 0 of 1: no error refused, but 114 pins of up to 2.4 s |
+| `pressure-outage` | 0 of 1, on a busy machine: see below | Not run |
+
+- **`pressure-thrice` with links has become worse, and I have not found why.** One more run, on a busy machine and with its player 2.8 s behind, had no error late. Its log shows every coordinator keeping none for 3 s as the overload began.
+  A peer that is not yet shedding would then get all their traces. The first thing to try is no move within 7 s of shedding.
+- **`pressure-errors` with CPU may be worse too.** One run of 04577e78 on a busy machine passed, at 9% short in the middle.
+- **After the outage no error was refused, and each was whole in the end.** But the backlog outlasted the time allowed, so 2,910 later traces were late, and 325 traces had a first revision that called a live host `late`.
+  Another run shared its cores for part of the outage. 04577e78 had 2,094 late and no such gap. Both show pins of 300 s, which I take for probes that waited for the frozen store.
+- **Two earlier batches, with part of this work, ran while their machine lost a fifth to a half of its CPU time.** Most rows with CPU as the bound failed there. So did one `pressure-burst` with links, with 9 untrue gaps that I did not examine.
+  In one pair with the same seed, `pressure-stalls` with links had 21% late against 11% without this work.
+
 ## What failed, and wrong guesses
 
 - **Quicker moves made stalls worse.** With links, two coordinators gave all their traces to the third, and 59% were late against 28% in a run beside it. Hence no move amid stalls. In their first three seconds one still happens.
