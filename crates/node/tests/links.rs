@@ -189,9 +189,9 @@ async fn handshakes(
 
 #[tokio::test]
 async fn links_allow_only_tls_1_3_with_x25519_and_resume_no_session() {
-    // The dialer opens with P-384, as an earlier release does.
-    let expected = (HandshakeKind::FullWithHelloRetryRequest, NamedGroup::X25519);
-    assert_eq!(handshakes(&rustls::version::TLS13).await.unwrap(), [expected; 2]);
+    // The dialer first opens with P-384, as an earlier release does, and then remembers the listener's choice.
+    let expected = [HandshakeKind::FullWithHelloRetryRequest, HandshakeKind::Full].map(|it| (it, NamedGroup::X25519));
+    assert_eq!(handshakes(&rustls::version::TLS13).await.unwrap(), expected);
     let refusal = handshakes(&rustls::version::TLS12).await.unwrap_err();
     assert!(refusal.to_string().contains("ProtocolVersion"), "{refusal}");
 }
