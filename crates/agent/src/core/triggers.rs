@@ -70,6 +70,7 @@ impl Agent {
             if !self.repeat(trace, hash, rank, Some(&cause.rule)) {
                 self.refuse_fired(trace, class, &cause, RefusalReason::PinSpace, 1);
                 self.keep_unpinned(trace, class, unix_us, &cause);
+                self.give_back_expected(trace, hash, rank);
             }
             return;
         }
@@ -99,6 +100,15 @@ impl Agent {
         pin.pending.push(pending);
         pin.ending = false;
         self.pins.changed(hash);
+    }
+
+    /// Ends the pin that only waited for a trigger that has been refused. Such pins can fill the table, and leave no room
+    /// for any of their triggers: see [`Agent::expect_triggers`]. One of a higher rank waits for another trigger.
+    fn give_back_expected(&mut self, trace: TraceId, hash: u64, rank: Rank) {
+        let is_only_expected = |pin: &Pin| pin.ending && pin.held.is_none() && pin.subscriptions.is_empty();
+        if self.pins.get(hash).is_some_and(|pin| pin.trace == trace && pin.rank <= rank && is_only_expected(pin)) {
+            self.end_pin(hash);
+        }
     }
 
     /// Counts a trigger with the trace's last pending one of its rank and `rule`, which takes no room. Returns whether there is one.

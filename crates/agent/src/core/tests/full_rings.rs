@@ -85,3 +85,19 @@ fn a_request_whose_end_was_dropped_has_not_hung() {
     assert_eq!([1, 2, 3].map(|trace| rig.is_pinned(trace)), [false, true, false]);
     assert_eq!([1, 2, 3].map(|trace| rig.agent.visits.is_running(id(trace))), [false, true, false]);
 }
+
+#[test]
+fn a_backlog_with_more_triggers_than_the_table_holds_keeps_as_many_as_rounds_do() {
+    let triggers = Vec::from_iter((1..=3_000).map(|trace| fired(trace, Class::Error)));
+    let [in_rounds, as_backlog] = [false, true].map(|is_backlog| {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        if is_backlog {
+            rig.agent.expect_triggers(&triggers);
+        }
+        rig.ingest(Batch { triggers: &triggers, ..Batch::new(PROCESS) });
+        let kept = (1..=3_000).filter(|&trace| rig.is_pinned(trace)).count() as u64;
+        assert_eq!(kept + rig.refused(Class::Error, RefusalReason::PinSpace), 3_000);
+        kept
+    });
+    assert!((100..3_000).contains(&in_rounds) && as_backlog + 2 >= in_rounds, "{as_backlog} against {in_rounds}");
+}
