@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use backtrail_node::certificates::CA_FILE;
@@ -20,6 +20,8 @@ use crate::up::{DEFAULT_DIR, memory};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the API lets a search run.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
+const ELECTION_PATIENCE: Duration = Duration::from_secs(30);
+const ELECTION_POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reaching the cluster")]
@@ -52,8 +54,25 @@ fn is_loopback(url: &Url) -> bool {
 
 /// Each store node's failure, a line each. Asking again may help.
 #[derive(Debug, thiserror::Error)]
-#[error("no store node could answer:{0}")]
-pub struct Unavailable(String);
+#[error("no store node could answer:{failures}")]
+pub struct Unavailable {
+    failures: String,
+    /// A node answered 503, as it does during an election.
+    may_be_electing: bool,
+}
+
+/// Repeats a call for a while, as long as the store runs and cannot answer. The call must be safe to repeat.
+pub async fn through_elections<T>(call: impl AsyncFn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let start = Instant::now();
+    loop {
+        let may_pass = |error: &anyhow::Error| error.downcast_ref::<Unavailable>().is_some_and(|it| it.may_be_electing);
+        match call().await {
+            Err(error) if may_pass(&error) && start.elapsed() < ELECTION_PATIENCE => {}
+            answer => return answer,
+        }
+        tokio::time::sleep(ELECTION_POLL).await;
+    }
+}
 
 pub struct Client {
     http: reqwest::Client,
@@ -110,7 +129,7 @@ impl Client {
     }
 
     async fn send(&self, path: &str, request: impl Fn(String) -> RequestBuilder) -> anyhow::Result<Response> {
-        let mut failures = String::new();
+        let (mut failures, mut may_be_electing) = (String::new(), false);
         for (place, url) in
             self.urls.iter().enumerate().cycle().skip(self.preferred.load(Relaxed)).take(self.urls.len())
         {
@@ -131,7 +150,10 @@ impl Client {
                     None => bail!("{url} needs its token: give --credentials"),
                 },
                 Ok(answer) if answer.status().is_client_error() => bail!(complaint(answer).await),
-                Ok(answer) => complaint(answer).await,
+                Ok(answer) => {
+                    may_be_electing |= answer.status() == StatusCode::SERVICE_UNAVAILABLE;
+                    complaint(answer).await
+                }
                 Err(error) if error.is_connect() && url.scheme() == "https" && is_loopback(url) => {
                     format!("{} (a node on a loopback address serves plain http)", anyhow!(error).root_cause())
                 }
@@ -139,7 +161,7 @@ impl Client {
             };
             failures += &format!("\n  {url}: {failure}");
         }
-        bail!(Unavailable(failures))
+        bail!(Unavailable { failures, may_be_electing })
     }
 }
 

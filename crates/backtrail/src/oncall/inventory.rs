@@ -8,7 +8,7 @@ use backtrail_node::parse;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::client::{Client, ClientArgs, decode, print_json};
+use super::client::{Client, ClientArgs, decode, print_json, through_elections};
 use super::text::harmless;
 
 pub const UNCONFIRMED: &str = "The roster may lack hosts since a restore, so traces are unverified. If `backtrail status \
@@ -50,7 +50,10 @@ pub async fn run(Args { set, kubernetes, confirm, confirm_roster, client: args }
         Some(file) => {
             client.put("inventory", &json!({"hosts": read_names(&file, kubernetes)?, "confirm": confirm})).await?
         }
-        None if confirm_roster => client.post("fleet/confirmation", &json!({})).await?,
+        // It follows a restore, whose nodes are still moving their leads.
+        None if confirm_roster => {
+            through_elections(async || client.post("fleet/confirmation", &json!({})).await).await?
+        }
         None => client.get("inventory", &[]).await?.error_for_status()?,
     };
     if args.json {

@@ -89,13 +89,7 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
         holds(absence["state"] == "maybe_lost", &absence)
     });
 
-    // The restored store may still be moving its leads, and then says that it cannot answer.
-    let is_unanswered = |complaint: &String| complaint.contains("no store node could answer");
-    eventually(|| match up.ask(&["inventory", "--confirm-roster"]) {
-        Err(complaint) if is_unanswered(&complaint) => Err(complaint),
-        answer => Ok(answer),
-    })
-    .unwrap();
+    up.ask(&["inventory", "--confirm-roster"]).unwrap();
     eventually(|| {
         let id = up.failing_request();
         let trace = json(&eventually(|| up.ask(&["trace", &id, "--json"])));
