@@ -22,6 +22,7 @@ class Setup(NamedTuple):
     p99_seconds: float = 0  # the most that the p99 wait may be, if there is a limit
     all_calls_direct: bool = False  # the coordinators were told that every call is traced and direct
     pool_bytes: int = 0
+    upgrades: bool = False  # nodes of two builds answer
 
 
 class Visit(NamedTuple):

@@ -40,7 +40,8 @@ class Run:
         replay.write_files(folder, self._workload)
         with closing(Recorder(self._history, "plan")) as plan:
             limits = (profile.evicts, profile.overloads, profile.errors_overload, profile.p99_seconds)
-            plan.add(Setup(name, seed, profile.coordinators, *limits, profile.all_calls_direct, profile.pool_mib << 20))
+            setup = Setup(name, seed, profile.coordinators, *limits, profile.all_calls_direct, profile.pool_mib << 20)
+            plan.add(setup._replace(upgrades=bool(profile.upgrades_to)))
             for request in self._workload.requests:
                 plan.add(request)
 

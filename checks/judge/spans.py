@@ -7,13 +7,14 @@ from checks.events import Body, Span
 from checks.judge.facts import Case, Facts, Finding
 
 
-def check(_facts: Facts, case: Case) -> Iterator[Finding]:
+def check(facts: Facts, case: Case) -> Iterator[Finding]:
     for body in case.revisions:
         for kind, detail in _faults_of(case, body):
             yield case.finding(kind, f"revision {body.revision}: {detail}", body.stored_at)
     for earlier, later in pairwise(case.revisions):
         if earlier.revision == later.revision:
-            if earlier._replace(key="") != later._replace(key=""):
+            # Their bytes differ. Nodes of two builds may word one content in two ways.
+            if not facts.setup.upgrades or earlier._replace(key="") != later._replace(key=""):
                 yield case.finding("revision changed", f"{later.revision} was read in two forms", later.stored_at)
         elif later.spans[: len(earlier.spans)] != earlier.spans:
             detail = f"revision {later.revision} does not begin with the spans of {earlier.revision}"

@@ -339,9 +339,11 @@ class Doctored(Judged):
             for wrong in (None, items[1:], items * 2):
                 self.shows(Sample().add(view._replace(items=wrong)), f"reads disagree: {way}")
 
-    def test_two_releases_may_give_one_revision_different_fields(self) -> None:
+    def test_only_two_releases_may_give_one_revision_different_fields(self) -> None:
         sample = Sample().add(BODY._replace(key="newer"), Read("store-2", FLAGGED, "", 121, 121, 200, "newer", 1))
-        self.shows(sample.add(View("store-0", FLAGGED, 1, "status", ["True"], END)))
+        sample = sample.add(View("store-0", FLAGGED, 1, "status", ["True"], END))
+        self.shows(sample, "revision changed")
+        self.shows(sample.change(Setup, upgrades=True))
 
     def test_an_acknowledged_trace_stays(self) -> None:
         denial = Read("store-2", FLAGGED, "latest", 121, 121.1, 404, state="unknown")
