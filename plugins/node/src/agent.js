@@ -25,7 +25,7 @@ const SUPPRESS_TRACING = createContextKey("OpenTelemetry SDK Context Key SUPPRES
 const UNTRACED = ROOT_CONTEXT.setValue(SUPPRESS_TRACING, true);
 // It is text, and not this file, because a bundler makes this file the whole application.
 const ASKING_WORKER = `
-  const { url, headers, done, port } = require("node:worker_threads").workerData;
+  const { url, headers, done, port, timeoutMs } = require("node:worker_threads").workerData;
   const { text } = require("node:stream/consumers");
   const finish = (answer) => {
     port.postMessage(answer);
@@ -33,7 +33,7 @@ const ASKING_WORKER = `
     Atomics.notify(done, 0);
   };
   const read = (response) => response.statusCode === 200 ? text(response).then(finish, () => finish("")) : finish(response.statusCode < 500 && response.statusCode !== 401 ? false : "");
-  require("node:http").get(url, { headers, agent: false, signal: AbortSignal.timeout(${TIMEOUT_MS}) }, read).on("error", ({ code }) => finish(/^HPE_/.test(code) ? false : ""));
+  require("node:http").get(url, { headers, agent: false, signal: AbortSignal.timeout(timeoutMs) }, read).on("error", ({ code }) => finish(/^HPE_/.test(code) ? false : ""));
 `;
 
 /** The agent has read a request, and will never take it. */
@@ -124,17 +124,18 @@ function ask(address) {
 /**
  * The same through a worker thread, for a process that may begin its work before its event loop runs.
  * @param {string} address
+ * @param {number} [timeoutMs]
  * @returns {string | false} Empty if no agent answers, and false if the answer is one that no agent gives.
  */
-function askAndWait(address) {
+function askAndWait(address, timeoutMs = TIMEOUT_MS) {
   const [done, { port1, port2: port }] = [new Int32Array(new SharedArrayBuffer(4)), new MessageChannel()];
   // With no options from the environment, the worker does not load the SDK.
-  const workerData = { url: `http://${address}${INTRODUCTION_PATH}`, headers: agentHeaders(), done, port };
+  const workerData = { url: `http://${address}${INTRODUCTION_PATH}`, headers: agentHeaders(), done, port, timeoutMs };
   const options = { eval: true, workerData, transferList: [port], env: {}, execArgv: [] };
   const worker = new Worker(ASKING_WORKER, options);
   ownWork.add(worker);
   worker.on("error", () => {}).unref();
-  Atomics.wait(done, 0, 0, TIMEOUT_MS);
+  Atomics.wait(done, 0, 0, timeoutMs);
   return receiveMessageOnPort(port1)?.message ?? "";
 }
 

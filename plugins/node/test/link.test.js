@@ -224,10 +224,7 @@ for (const [traces, general] of [
     const { Hotline, askAndWait } = require("../src/agent.js");
     const [{ agent }, hotline] = [await start(t, { mounted: false, token: "Bearer a+b=" }), new Hotline()];
     assert.deepEqual((await agent.received()).map(stampOf), [HEARTBEAT]);
-    // A busy machine may not start the asking thread in the time that a process gives it.
-    const stockWait = Atomics.wait;
-    t.mock.method(Atomics, "wait", (words, place, value) => stockWait(words, place, value));
-    assert.match(askAndWait(agent.address), /crumb/);
+    assert.match(askAndWait(agent.address, 15_000), /crumb/);
     await hotline.keepOpen(agent.address);
     hotline.post(noteOf("failure"));
     while (!(await agent.received()).map(stampOf).includes("failure")) t.signal.throwIfAborted();

@@ -130,7 +130,16 @@ async fn an_absent_or_silent_bucket_stops_no_fresh_trace_and_denies_no_old_one()
         assert_eq!(rig.moved().await, 0);
     }
     rig.objects.set(Fault::None);
-    until("the backlog moves", async || rig.moved().await == 3).await;
+    // The nodes were started after the clocks had skipped.
+    rig.until_caught_up(0).await;
+    let later = Seal { trace: moved[3], ..rig.seal(Class::Error) };
+    let mut names = vec![rig.writer.stored[&moved[3]].clone(), later.attempt.ticket.0.to_string()];
+    names.sort();
+    rig.revise(later).await;
+    for node in 0..3 {
+        assert_eq!(rig.cluster.read(node, moved[3], "latest").await, Ok(names.clone()));
+        assert_eq!(rig.status(node, &[moved[3]]).await, [2, 1]);
+    }
     rig.cluster.check(&[0, 1, 2], &rig.writer.stored).await;
 }
 
@@ -260,11 +269,12 @@ async fn a_body_stays_until_its_heads_shard_has_moved() {
     let shard = rig.cluster.places().await.iter().position(|nodes| !nodes.contains(&rig.cluster.address(0).into()));
     let shard = shard.unwrap() as u32;
     let cluster = rig.cluster.id().await.replace('"', "");
-    rig.objects.set(Fault::OnlyFor(xxhash_rust::xxh3::xxh3_64(format!("{cluster}/{shard}").as_bytes())));
+    rig.objects.set(Fault::Absent);
     rig.restart_all().await;
     rig.skip(2 * HOUR_S);
-    let own = rig.writer.stored.keys().filter(|trace| trace.shard(4) == shard).count() as u64;
-    until("the bodies' shard has moved", async || rig.moved().await == own.max(1)).await;
+    rig.until_behind(shard).await;
+    rig.objects.set(Fault::OnlyFor(xxhash_rust::xxh3::xxh3_64(format!("{cluster}/{shard}").as_bytes())));
+    rig.until_caught_up(shard).await;
     // A body that was going to be deleted would be by now: its grace is 22 s.
     tokio::time::sleep(Duration::from_secs(26)).await;
     let mut unmoved = rig.writer.stored.clone();
@@ -279,7 +289,10 @@ async fn a_body_stays_until_its_heads_shard_has_moved() {
 #[tokio::test]
 async fn nothing_moves_to_a_bucket_that_only_the_leader_has() {
     let mut rig = Rig::start(3, 1).await;
-    let (_, leader) = (rig.store(2).await, rig.cluster.leader().await);
+    rig.store(2).await;
+    // Whichever node leads now hands the lead to the shard's first.
+    let first = rig.cluster.places().await[0][0].take();
+    let leader = rig.cluster.addresses().iter().position(|address| *address == first).unwrap();
     let give_followers = async |rig: &mut Rig, bucket: Option<Location>| {
         for node in (0..3).filter(|&node| node != leader) {
             rig.cluster.stop(node).await;
@@ -291,10 +304,11 @@ async fn nothing_moves_to_a_bucket_that_only_the_leader_has() {
     give_followers(&mut rig, None).await;
     rig.skip(2 * HOUR_S);
     rig.objects.until_asked(2 * REQUESTS_A_MOVE + 1).await;
+    rig.until_behind(0).await;
     assert_eq!(rig.moved().await, 0);
     let shared = rig.objects.shared();
     give_followers(&mut rig, Some(shared)).await;
-    until("they have moved", async || rig.moved().await == 2).await;
+    rig.until_caught_up(0).await;
     rig.check_stored().await;
 }
 

@@ -113,6 +113,23 @@ impl Rig {
         self.cluster.total("moved_traces_total").await
     }
 
+    /// Whether the bucket lacks traces of over an hour ago, once the shard's leader says. Unlike [`Self::moved`], this
+    /// misses no move that commits across an election.
+    async fn is_behind(&self, shard: u32) -> Option<bool> {
+        let series = format!("bucket_age_seconds{{shard=\"{shard}\"}}");
+        let ages = futures::future::join_all(self.cluster.up().into_iter().map(|it| self.cluster.series(it, &series)));
+        ages.await.into_iter().flatten().max().map(|seconds| seconds >= HOUR_S as u64)
+    }
+
+    /// A gauge from before the clocks skipped would pass too, so the shard must first be seen to be behind.
+    async fn until_caught_up(&self, shard: u32) {
+        until("the shard's old traces have moved", async || self.is_behind(shard).await == Some(false)).await;
+    }
+
+    async fn until_behind(&self, shard: u32) {
+        until("the shard has old traces to move", async || self.is_behind(shard).await == Some(true)).await;
+    }
+
     /// Without its age.
     async fn prior(&mut self, trace: TraceId) -> Option<Prior> {
         let reply = self.writer.ask(StoreRequest::Prior { trace, ticket: Ticket(0) }).await;

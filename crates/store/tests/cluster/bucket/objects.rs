@@ -29,7 +29,7 @@ pub enum Fault {
     Forgetful,
     /// It lets so many requests pass, and holds the rest until the fault changes.
     HoldsAfter(usize),
-    /// It is absent for all but this owner's objects.
+    /// It is absent for all but this owner's objects, and the records that nodes write on a timer.
     OnlyFor(u64),
 }
 
@@ -110,7 +110,7 @@ impl Objects {
         };
         let fault = *self.fault.borrow();
         match fault {
-            Fault::OnlyFor(owner) if path.as_ref().starts_with(&format!("{owner:016x}")) => {}
+            Fault::OnlyFor(owner) if is_timed(path) || path.as_ref().starts_with(&format!("{owner:016x}")) => {}
             Fault::Absent | Fault::OnlyFor(_) => {
                 return Err(Error::Generic { store: "test", source: "connection refused".into() });
             }

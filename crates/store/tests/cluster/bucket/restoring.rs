@@ -12,16 +12,10 @@ use crate::harness::{copy, files, until};
 impl Rig {
     /// Until each shard's record in the bucket has all that has moved.
     async fn until_published(&self, shards: u32) {
-        let is_current = async |shard| {
-            let series = format!("bucket_age_seconds{{shard=\"{shard}\"}}");
-            let ages =
-                futures::future::join_all(self.cluster.up().into_iter().map(|it| self.cluster.series(it, &series)));
-            ages.await.into_iter().flatten().any(|seconds| seconds < HOUR_S as u64)
-        };
         for shard in 0..shards {
             // The gauge of before the clocks skipped would pass too.
             tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-            until("the shard has published", async || is_current(shard).await).await;
+            self.until_caught_up(shard).await;
         }
     }
 }
