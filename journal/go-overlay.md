@@ -111,7 +111,7 @@ Each open giver gets the gap, and so does the ended request that started the gor
 On a shared machine, in three alternating runs, a marked goroutine's buffered send and receive took 76 to 85 ns, against 57 to 71 ns with one mark a slot. Making a channel cost the same.
 
 More givers mean more needless gaps, and two rules bound them. A request gets one gap from workers, however many calls they make. The goroutines of an HTTP/1 client's connection pass on no marks: a test showed that they gave a poller's calls to an open request that had used the same connection. That also ends the rare gap that was right by chance, when such a request had given its job through shared memory.
-A worker that batches the values of open requests, such as a log shipper, still gives up to four of them a needless gap with each call, unless it uses `Transport`. Before, it gave one.
+A worker that batches the values of open requests, such as a log shipper, still gives up to four of them a needless gap with each call, unless it uses `Transport` under [a new root](#a-traced-call-with-no-context). Before, it gave one.
 
 These cases are left, and the known issue's test shows each:
 
@@ -120,3 +120,20 @@ These cases are left, and the known issue's test shows each:
 - The worker has since received the marks of three other open requests, and the job's request is no longer its last waker. One value can bring several marks.
 - Another request started the worker and is still open. That one gets the gap. Counting givers there would give a neighbour a gap whenever a request's own goroutine has used a pool.
 - The worker leaves the call to `time.AfterFunc`, which carries only its own mark.
+
+## A traced call with no context
+
+A call through `Transport` with `context.Background()` began a trace of its own, and its request was `complete` without the callee. The same call with no `Transport` left a gap.
+The overlay's hook passed any call whose `traceparent` named its own span, and never asked whose goroutine made it. 0.7.0's manual said that Go cannot notice this. Java gives a gap for such work in a request's thread, and Python links the two traces.
+
+| Option | Result |
+| --- | --- |
+| Make the call a child of its goroutine's request | Not built. A worker does other requests' jobs too, so a trace would get foreign spans. |
+| A gap for every span that begins with no context, as in Java | Not built. Each database query with no context would spoil its request, though no visit is missing. |
+| A check in `Transport` alone | Not built. It would miss otelhttp, gRPC, messages, and a call under a span that began with no context. |
+| A check in the propagator, for a visit that began with no context | Chosen. The call's owners are those of a bare call. |
+
+A first span that has `WithNewRoot` or a link, or that takes a request or a message, shows that the new trace is meant. The visit's origin keeps the answer, so a call after that span's end is checked too.
+
+The cost is needless gaps. A traced poller or shipper that receives an open request's value on a channel now gives that request one, as a bare one does, until its root has `WithNewRoot`. How often a shared gRPC connection or a pool causes that was not measured.
+Work that loses its context and makes no call still leaves no gap, and neither does any such call in a build with no overlay.

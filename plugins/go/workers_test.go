@@ -17,7 +17,14 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
+	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/trace"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+
+	"backtrail/btgrpc"
 )
 
 func stacks() string {
@@ -231,7 +238,7 @@ func hand(way string, from, to *actor) {
 var ways = []string{"awaited", "blocked", "queued"}
 
 // gapsAfterCall has the worker make a call with no context. It returns a request's name for each gap so far.
-func (p *play) gapsAfterCall(worker *actor, transport *http.Transport) (names []string) {
+func (p *play) gapsAfterCall(worker *actor, transport http.RoundTripper) (names []string) {
 	worker.do(func() { fetch(context.Background(), transport, p.api) })
 	for _, span := range p.agent.spans() {
 		name, _ := p.names.Load(trace.TraceID(span.TraceId))
@@ -402,10 +409,98 @@ func TestKnownIssueOfAQueuedJobsCallWithNoContext(t *testing.T) {
 			return timer
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			p := newPlay(t)
-			a, end := p.request("A")
-			lacksGap(t, slices.Contains(p.gapsAfterCall(workerOf(p, a, end), &http.Transport{}), "A"))
-		})
+		for client, transport := range map[string]http.RoundTripper{"bare": &http.Transport{}, "traced": Transport(nil)} {
+			t.Run(name+", "+client, func(t *testing.T) {
+				p := newPlay(t)
+				a, end := p.request("A")
+				lacksGap(t, slices.Contains(p.gapsAfterCall(workerOf(p, a, end), transport), "A"))
+			})
+		}
+	}
+}
+
+func listenForRPCs(t *testing.T) string {
+	server, listener := grpc.NewServer(), httptest.NewUnstartedServer(nil).Listener
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+// gapsOf counts the calls that the named request has recorded.
+func (p *play) gapsOf(request string) (count int) {
+	for _, span := range p.agent.spans() {
+		if name, _ := p.names.Load(trace.TraceID(span.TraceId)); name == request {
+			count += strings.Count(span.Attributes[0].Value.GetStringValue(), "call request")
+		}
+	}
+	return count
+}
+
+func TestACallThatHasLostItsContextLeavesAGapThoughItIsTraced(t *testing.T) {
+	under := func(options ...trace.SpanStartOption) func(*play) {
+		return func(p *play) {
+			ctx, span := p.agent.tracer.Start(context.Background(), "job", options...)
+			defer span.End()
+			fetch(ctx, Transport(nil), p.api)
+		}
+	}
+	through := func(transport http.RoundTripper) func(*play) {
+		return func(p *play) { fetch(context.Background(), transport, p.api) }
+	}
+	link := trace.Link{SpanContext: trace.NewSpanContext(trace.SpanContextConfig{TraceID: trace.TraceID{1}, SpanID: trace.SpanID{1}})}
+	for name, test := range map[string]struct {
+		gaps int
+		call func(*play)
+	}{
+		"bare":         {1, through(&http.Transport{})},
+		"Transport":    {1, through(Transport(nil))},
+		"otelhttp":     {1, func(p *play) { through(otelhttp.NewTransport(Transport(nil)))(p) }},
+		"under a span": {1, under()},
+		"after its span": {1, func(p *play) {
+			ctx, span := p.agent.tracer.Start(context.Background(), "job")
+			span.End()
+			fetch(ctx, Transport(nil), p.api)
+		}},
+		"gRPC": {1, func(p *play) {
+			connection, err := grpc.NewClient(listenForRPCs(p.t), append(btgrpc.DialOptions(), grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+			if assert.NoError(p.t, err) {
+				defer connection.Close()
+				health.NewHealthClient(connection).Check(context.Background(), &health.HealthCheckRequest{})
+			}
+		}},
+		"a new root":    {0, under(trace.WithNewRoot())},
+		"a linked root": {0, under(trace.WithLinks(link))},
+		"a message":     {0, under(trace.WithSpanKind(trace.SpanKindConsumer))},
+		"a query":       {0, under(trace.WithAttributes(attribute.String("db.system", "couchdb"), attribute.String("server.address", "127.0.0.1")))},
+		"an export": {0, func(p *play) {
+			request, _ := http.NewRequest(http.MethodPost, p.api, nil)
+			request.Header.Set("User-Agent", "OTel OTLP Exporter Go")
+			if response, err := Transport(nil).RoundTrip(request); assert.NoError(p.t, err) {
+				response.Body.Close()
+			}
+		}},
+	} {
+		for _, who := range []string{"handler", "late goroutine", "worker", "poller"} {
+			t.Run(name+" in a "+who, func(t *testing.T) {
+				p, gaps := newPlay(t), test.gaps
+				caller := p.worker()
+				a, end := p.request("A")
+				p.request("bystander")
+				switch who {
+				case "handler":
+					caller = a
+				case "late goroutine":
+					a.do(func() { caller = p.worker() })
+					end()
+				case "worker":
+					hand("queued", a, caller)
+				case "poller":
+					gaps = 0
+				}
+				caller.do(func() { test.call(p) })
+				assert.Equal(t, gaps, p.gapsOf("A"))
+				assert.Zero(t, p.gapsOf("bystander"))
+			})
+		}
 	}
 }

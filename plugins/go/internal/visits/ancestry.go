@@ -70,7 +70,7 @@ func (p *Processor) ancestryOf(ctx context.Context, above trace.Span, kind trace
 }
 
 // originFor decides whether a span begins a visit. It also returns the origin as the span's tracestate has it.
-func (p *Processor) originFor(a *ancestry, id trace.TraceID, kind trace.SpanKind, pairs []attribute.KeyValue) (origin, string) {
+func (p *Processor) originFor(a *ancestry, id trace.TraceID, kind trace.SpanKind, pairs []attribute.KeyValue, config *trace.SpanConfig) (origin, string) {
 	member := a.parent.TraceState().Get(trail.Member)
 	// A request that finds some other span current, such as the one that started its server, is new all the same.
 	takesRequest := kind == trace.SpanKindServer && a.open.openRequest() == nil
@@ -80,7 +80,8 @@ func (p *Processor) originFor(a *ancestry, id trace.TraceID, kind trace.SpanKind
 	if a.standIn != nil && a.standIn.key.trace == id {
 		return a.standIn.visit.origin, a.standIn.span.own.TraceState().Get(trail.Member)
 	}
-	fresh := origin{visit: markedID()}
+	isMeant := kind == trace.SpanKindServer || kind == trace.SpanKindConsumer || config.NewRoot() || len(config.Links()) > 0
+	fresh := origin{visit: markedID(), isAdrift: !a.parent.HasTraceID() && !isMeant}
 	// The application's own generator may repeat a trace ID.
 	if p.settings.IDs == nil && !a.parent.HasTraceID() {
 		fresh.visit = firstVisitID(id)

@@ -103,6 +103,9 @@ func (stock Propagator) Inject(ctx context.Context, carrier propagation.TextMapC
 	state := p.Link.State()
 	next := from.inbound.Next(span.SpanID(), p.call(caller, span, carrier), state.Crumb, cmp.Or(state.Key.Sign(span.TraceID()), from.inbound.Unchecked()))
 	carrier.Set("tracestate", trail.WriteState(next, span.TraceState()))
+	if from.isAdrift && p.Marks != nil {
+		p.checkAdrift(span.TraceID(), carrier)
+	}
 }
 
 // call records a call from the span, and returns its number. The caller is nil if the span has ended.

@@ -18,7 +18,9 @@ type origin struct {
 	isSigned bool
 	// isDelivery says that a queue has passed the signed trail on.
 	isDelivery bool
-	inbound    trail.Down
+	// isAdrift says that the visit began with no context, and with no sign that a new trace was meant.
+	isAdrift bool
+	inbound  trail.Down
 }
 
 // originVersion is no trail's version, so an origin that a stock propagator sends on is ignored.
@@ -26,7 +28,7 @@ const originVersion = '0'
 
 func (o origin) String() string {
 	text := strconv.AppendUint(append(make([]byte, 0, 160), originVersion), o.visit, 16)
-	text = append(text, either(o.isSigned, either(o.isDelivery, "d", "s"), "u")...)
+	text = append(text, either(o.isSigned, either(o.isDelivery, "d", "s"), either(o.isAdrift, "a", "u"))...)
 	return string(append(append(text, o.inbound.Text...), o.inbound.Unchecked()...))
 }
 
@@ -45,5 +47,6 @@ func originIn(span trace.SpanContext) origin {
 		return origin{}
 	}
 	visit, _ := strconv.ParseUint(text[1:idEnd], 16, 64)
-	return origin{visit: visit, isSigned: text[idEnd] != 'u', isDelivery: text[idEnd] == 'd', inbound: trail.ParseDown(text[idEnd+1:])}
+	way := text[idEnd]
+	return origin{visit: visit, isSigned: way == 's' || way == 'd', isDelivery: way == 'd', isAdrift: way == 'a', inbound: trail.ParseDown(text[idEnd+1:])}
 }

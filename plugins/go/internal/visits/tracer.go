@@ -180,7 +180,7 @@ func (t *tracer) startIn(ctx context.Context, family *ancestry, name string, kin
 			ParentContext: family.ctx, TraceID: key.trace, Name: name, Kind: kind, Attributes: slices.Clone(pairs), Links: config.Links(),
 		})
 	}
-	from, member := p.originFor(family, key.trace, s.kind, pairs)
+	from, member := p.originFor(family, key.trace, s.kind, pairs, config)
 	if decided.Tracestate.Get(trail.Member) != member {
 		decided.Tracestate = trail.WithMember(decided.Tracestate, member)
 	}

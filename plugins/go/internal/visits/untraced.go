@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"go.opentelemetry.io/otel"
+	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/agent"
@@ -26,7 +27,7 @@ func (p *Processor) CheckCall(call *http.Request) {
 	if !span.IsRemote() && trail.Names(parent, span.SpanID()) {
 		return
 	}
-	if call.Header[agent.ProcessHeader] != nil || strings.HasPrefix(call.Header.Get("User-Agent"), "OTel ") {
+	if call.Header[agent.ProcessHeader] != nil || isExport(&Headers{Header: call.Header}) {
 		return
 	}
 	if originIn(span).visit != 0 {
@@ -36,12 +37,43 @@ func (p *Processor) CheckCall(call *http.Request) {
 		return
 	}
 	owners := p.owners()
-	if slices.ContainsFunc(owners, func(o owner) bool { return p.isQuerying(o.span.TraceID(), call.URL) }) {
+	if p.isAnyQuerying(owners, call.URL) {
 		return
 	}
 	for _, each := range owners {
 		p.leaveGap(each, parent)
 	}
+}
+
+// checkAdrift takes a traced call that has lost its context. Its receiver is in another trace than the request that it serves.
+func (p *Processor) checkAdrift(id trace.TraceID, carrier propagation.TextMapCarrier) {
+	defer p.guard()
+	owners := slices.DeleteFunc(p.owners(), func(o owner) bool { return o.span.TraceID() == id })
+	if len(owners) == 0 || isExport(carrier) {
+		return
+	}
+	if request, isOwn := carrier.(*Headers); isOwn {
+		target := &url.URL{Host: request.Dialled}
+		if p.isQuerying(id, target) || p.isAnyQuerying(owners, target) {
+			return
+		}
+	}
+	for _, each := range owners {
+		p.leaveGap(each, "")
+	}
+}
+
+func isExport(carrier propagation.TextMapCarrier) bool {
+	switch carrier.(type) {
+	case *Headers, propagation.HeaderCarrier:
+		return strings.HasPrefix(carrier.Get("User-Agent"), "OTel ")
+	}
+	// An application's carrier may be made only for writing.
+	return false
+}
+
+func (p *Processor) isAnyQuerying(owners []owner, target *url.URL) bool {
+	return slices.ContainsFunc(owners, func(o owner) bool { return p.isQuerying(o.span.TraceID(), target) })
 }
 
 // isQuerying reports whether the trace has an open query to a database at that address.
@@ -64,7 +96,9 @@ func (p *Processor) leaveGap(o owner, parent string) {
 		return
 	}
 	p.call(p.places.get(span), span, &Headers{})
-	p.warnOfClient.Do(func() { otel.Handle(errors.New("an HTTP client lacks backtrail.Transport, so its calls leave gaps")) })
+	p.warnOfClient.Do(func() {
+		otel.Handle(errors.New("a call lacks backtrail.Transport or its request's context, so it leaves a gap"))
+	})
 }
 
 // isAddressOf takes a host, with or without a port.
