@@ -25,7 +25,7 @@ Each heir got 39,000 traces at once. All were older than 350 ms, so each that ha
 | Agents put off their offers until the trace is due | An heir with time to spare could not pull sooner, and a host that died meanwhile would take its spans with it. |
 | **Both classes wait beside the queue until they are due, and begin sooner only while no queue shows** | Kept. Errors go first. They begin at the rate that is being pulled, so that rate grows until round trips rise. |
 
-An agent says that a trace is pinned if its coordinator had called the roll and went away at least 1.8 s after the trigger. Younger traces move at once, as before.
+An agent says that a trace is pinned if its coordinator had called the roll and went away at least 1.7 s after the trigger, or 1.8 s with the longer beat. Younger traces move at once, as before.
 While inherited traces wait, the heir says that it has no room. A trace's eleven other hosts then put off their own offers, which would have been 300,000.
 
 ## What each step gained

@@ -10,10 +10,14 @@ use super::pin::Hold;
 /// A trigger that is offered later than this is unlikely to be pinned on other hosts within the promised 2 s.
 const LATEST_OFFER_MS: u64 = 1_000;
 /// A coordinator that sheds nothing may only be reading a burst, and then needs no more than the rest of those 2 s.
-/// In a large fleet, the offer's beat, a round and the round's beat take 200 ms each.
-pub const LAST_CHANCE_MS: u64 = 1_300;
+const LAST_CHANCE_MS: u64 = 1_500;
 
 impl Agent {
+    /// The offer waits for a beat, and so does the round.
+    pub(super) fn last_chance_ms(&self) -> u64 {
+        LAST_CHANCE_MS.saturating_sub(2 * self.extra_beat_ms())
+    }
+
     /// Holds the traces of the roll calls among the `newest` answers that the link is owed. An answer pins them itself, but it
     /// can wait for seconds behind pieces.
     pub(super) fn hold_unanswered(&mut self, link: usize, newest: usize) {
@@ -48,7 +52,7 @@ impl Agent {
         // An earlier agent may have offered what fired before this one started. What fired in an outage shows no overload.
         let (longest_ms, own_since_ms) = match shed {
             Some(_) => (LATEST_OFFER_MS, self.links.started_ms),
-            None => (LAST_CHANCE_MS, woke_ms.unwrap_or(up_since_ms)),
+            None => (self.last_chance_ms(), woke_ms.unwrap_or(up_since_ms)),
         };
         let before_ms = self.now.ms.saturating_sub(longest_ms);
         while (shed.is_some() || self.links[link].is_live())

@@ -12,7 +12,7 @@ use super::pin::Pin;
 /// With the 700 ms that it takes to notice a silence, this outlasts a stall of 2 s.
 const STALL_MS: u64 = 1_600;
 /// A coordinator that is found silent this long after a trigger had first called the roll on every host.
-const PINNED_AFTER_MS: u64 = 1_800;
+const PINNED_AFTER_MS: u64 = 1_700;
 /// A dead coordinator's spans are only on their hosts. So an error waits only if a silence has ended within this time.
 const STALLS_RECUR_MS: u64 = 30_000;
 
@@ -24,12 +24,16 @@ impl Agent {
         }
     }
 
+    fn pinned_after_ms(&self) -> u64 {
+        PINNED_AFTER_MS + self.extra_beat_ms()
+    }
+
     /// Whether a coordinator that is now out of touch had pinned the trace on every host, for all of its triggers here.
     pub(super) fn is_inherited(&self, hash: u64) -> bool {
         self.pins.get(hash).is_some_and(|pin| {
             let Some((asked, orphaned_ms)) = pin.asked.and_then(|it| Some((it, it.orphaned_ms?))) else { return false };
             let fired_ms = pin.pending.first().map_or(asked.since_ms, |first| first.since_ms);
-            (orphaned_ms >= fired_ms + PINNED_AFTER_MS && pin.pending.iter().all(|it| it.offered))
+            (orphaned_ms >= fired_ms + self.pinned_after_ms() && pin.pending.iter().all(|it| it.offered))
                 && self.was_called(hash)
         })
     }
@@ -39,8 +43,9 @@ impl Agent {
         let former = usize::from(pin.offered?.link);
         let silent_ms = self.links[former].silent_since_ms().filter(|_| former != owner)?;
         let fired_ms = pin.pending.first()?.since_ms;
-        let is_pinned =
-            pin.subscription(former).is_some() && silent_ms >= fired_ms + PINNED_AFTER_MS && self.was_called(hash);
+        let is_pinned = pin.subscription(former).is_some()
+            && silent_ms >= fired_ms + self.pinned_after_ms()
+            && self.was_called(hash);
         let have_stalled = self.links.iter().flat_map(|link| link.woke_ms).any(|ms| silent_ms < ms + STALLS_RECUR_MS);
         let can_wait = (pin.rank < Rank::Error || have_stalled)
             && (!self.is_in_a_hurry && self.pins.has_room_to_wait())

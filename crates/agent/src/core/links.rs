@@ -13,6 +13,8 @@ use super::window::Window;
 use super::{Agent, Now};
 
 const PING_AFTER_MS: u64 = 300;
+/// Only a large fleet's beat is longer.
+const USUAL_BEAT_MS: u64 = 100;
 /// A host that was only asked leaves failing over to the trace's origin, and most traces are released by then.
 const PING_SUBSCRIBER_AFTER_MS: u64 = 1_000;
 pub const SILENT_AFTER_MS: u64 = 400;
@@ -52,6 +54,8 @@ pub struct Link {
     pub woke_ms: Option<u64>,
     pub lateness: super::patience::Lateness,
     pub draining: bool,
+    /// The time between its coordinator's frames. It outlasts the connection.
+    pub beat_ms: u64,
     pub shares: Shares,
     pub window: Window,
     /// Its socket is full, so no further records are queued ahead of answers.
@@ -365,7 +369,7 @@ impl Agent {
     /// A connection has ended, or an attempt at one has failed.
     pub fn link_down(&mut self, now: Now, link: usize) {
         self.now = now;
-        let Link { id, weight, silent_ms, up, lateness, .. } = self.links[link];
+        let Link { id, weight, silent_ms, up, lateness, beat_ms, .. } = self.links[link];
         if up {
             for pin in self.pins.all.values_mut() {
                 pin.subscriptions.retain(|subscription| usize::from(subscription.link) != link);
@@ -380,7 +384,12 @@ impl Agent {
         if up || !self.links[link].has_ended {
             self.pins.touch_all();
         }
-        self.links[link] = Link { id, weight, silent_ms, lateness, has_ended: true, ..Link::default() };
+        self.links[link] = Link { id, weight, silent_ms, lateness, beat_ms, has_ended: true, ..Link::default() };
+    }
+
+    /// By how much the longest beat exceeds the one that the timers for pins allow for.
+    pub(super) fn extra_beat_ms(&self) -> u64 {
+        self.links.iter().map(|link| link.beat_ms.saturating_sub(USUAL_BEAT_MS)).max().unwrap_or(0)
     }
 
     /// False once the agent has ended the link because of a message on it. The caller then hangs up.

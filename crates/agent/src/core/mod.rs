@@ -403,10 +403,10 @@ impl Agent {
             ToAgent::OffersRead(offers) => self.links[link].window.note_read(offers),
             ToAgent::Rejected(_) | ToAgent::Superseded => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
+            ToAgent::Beat { interval_ms } => self.links[link].beat_ms = interval_ms.into(),
             ToAgent::Pong
             | ToAgent::Memo(_)
             | ToAgent::Rules(_)
-            | ToAgent::Beat { .. }
             | ToAgent::HeardOf { .. }
             | ToAgent::Reported { .. } => {}
             ToAgent::LostEntries(lost) => self.note_lost_entries(link, lost),

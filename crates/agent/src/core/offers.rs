@@ -4,7 +4,6 @@ use backtrail_model::TriggerId;
 use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 
 use super::Agent;
-use super::behind::LAST_CHANCE_MS;
 use super::links::Links;
 use super::pin::{Asked, Offered, Pending, Phase, Pin, Timer};
 use super::triggers::LATER_RETRY_MS;
@@ -188,7 +187,7 @@ impl Agent {
         if !has_it_already && !self.links[owner].window.has_room(pin.rank) {
             let since_ms = pin.pending.first().map_or(0, |first| first.since_ms);
             self.links[owner].window.wait(pin.rank, since_ms, hash);
-            return Some(since_ms + LAST_CHANCE_MS + 1).filter(|&stale_ms| now_ms < stale_ms);
+            return Some(since_ms + self.last_chance_ms() + 1).filter(|&stale_ms| now_ms < stale_ms);
         }
         let last = pin.offered.map(|offered| usize::from(offered.link));
         let leaves = leaves.or(last.filter(|&last| self.links.would_both_collect(last, owner, now_ms)));

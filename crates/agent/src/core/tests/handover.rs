@@ -108,3 +108,14 @@ fn a_host_that_was_only_asked_offers_a_dead_coordinators_trace_unless_an_heir_ho
         assert_eq!(rig.offered_to(), [second]);
     }
 }
+
+#[test]
+fn a_longer_beat_takes_longer_to_pin_a_trace_everywhere() {
+    for (interval_ms, is_pinned) in [(100, true), (200, false)] {
+        let mut rig = settling(Class::Slow, 1_750);
+        rig.receive(owners(1)[0], ToAgent::Beat { interval_ms });
+        rig.agent.link_down(rig.now, owners(1)[0]);
+        rig.wait(0);
+        assert_eq!(Vec::from_iter(rig.offers().iter().map(|(_, offer)| offer.is_pinned)), [is_pinned]);
+    }
+}
