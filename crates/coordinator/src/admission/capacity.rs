@@ -427,8 +427,7 @@ impl Capacity {
         let has_slowed = |per_s: f64, spell: Spell| self.per_s < SLOWED_TO * per_s && spell.has_lasted(lasting, now);
         // Its peers may be about to find the same pulls too many. Only a fall in commits is surely its own, and counts sooner.
         let (pulled, stored) = (self.easy_per_s[0], self.easily_stored_per_s(now));
-        // A flood reaches its peers too, and the last to shed would get everyone's traces.
-        (is_late && is_own && self.bottleneck != Bottleneck::None && now - self.shed_at >= CALM_FOR)
+        (is_late && is_own && self.bottleneck != Bottleneck::None)
             && (has_slowed(pulled, self.limited) || has_slowed(stored, self.heard_late))
     }
 
