@@ -143,3 +143,55 @@ Only real links and a real tunnel show what packets cost. So, on 66 machines, th
 ## The sixth question: do the other faults hold with those cures?
 
 The zone's loss has one run with them, and twice the storm and an upgrade amid churn have none. Each needs 2,000 real links on every coordinator, so this takes the same 66 machines.
+
+## The answers to the last three questions
+
+Ten runs on four sets of machines. [The failover's own file](a-failover-at-full-size.md#a-healthy-tier-collapsed-all-the-same) has the three cures. **None passed its gate.** The lab read back under 1% of the traces, and found no false `complete`.
+
+| Case; seconds of storm | Build | Most time lost: a coordinator; a machine of hosts | Whole in 10 s: all; errors | Triggers refused: slow; error |
+| --- | --- | --- | --- | --- |
+| Healthy, 24 hosts a machine; 100 | 04577e78 | 8%; 51% | At most 80%; 96% | 30%; 1.5% |
+| Healthy, 36 hosts a machine; 150 | 44a79caa | 9%; 43% | 73%; 83% | 22%; 0.5% |
+| A zone's loss, thinned; 54 | 04577e78 | 15%; 26% | 40%; 56% | 61%; 12% |
+| The same; 39 | The three cures | 39%; 53% | 81%; 96% | 19%; none |
+| The same; 39 | Without refusing holds | 56%; 62% | 36%; 62% | 63%; 10% |
+| The same; 39 | The three cures and X25519 | 15%; 47% | 86%; 94% | 14%; none |
+| The same; 39 | 44a79caa | 32%; 57% | 78%; 94% | 29%; none |
+| The same, next on those machines | 0.7.0 | 54%; 56% | 27%; 47% | 71%; 18% |
+| Twice the storm, thinned; 40 | The three cures and X25519 | 14%; 52% | At most 83%; 97% | 25%; 0.1% |
+| Churn, five dead hosts, and the tier upgraded from 0.7.0, thinned; 90 | The same | 11%; 46% | At most 99.7%; 35 errors were not | 0.4%; none |
+
+**The lab's share of whole traces was wrong where it read back few.** It counted every refused or late trace, and of the others only those that it had read. So the run with churn showed 70%, with 17,744 of 6.6 million traces known not to be whole.
+It now scales the unread ones. "At most" counts every unread trace as whole. The other rows of earlier builds, and this file's earlier figures, have that fault, which mattered less where most traces were `complete`.
+
+### The last table: the healthy storm
+
+This is the run of 44a79caa, unthinned, with the wide request and the giants. The limit is 5.6 s, as above. The longer beat adds about 0.3 s to it.
+
+| Stage of a trace, s | Limit | Half | 90% | 99% | 99.9% |
+| --- | --- | --- | --- | --- | --- |
+| From the trigger to its turn | 0.001 | 0.16 | 0.48 | 2.48 | 7.37 |
+| To the last change of its facts | 0.012 | 0.02 | 1.49 | 5.39 | 6.85 |
+| Roll calls and the wait | 5.6 | 6.55 | 6.95 | 7.80 | 7.99 |
+| The commit | 0.006 | 0.43 | 0.90 | 2.19 | 3.55 |
+| **To a reader** | **5.6** | **7.90** | | **11.7** | Slowest 55 |
+
+| Machines | Computing: half; 90%; most | Of that, the product, in cores | Stolen: half; 90%; most | Idle | Sending, MB/s | Disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| 56 for hosts | 73; 81; 87% | 2.4, and the player 2.4 | 7; 17; 43% | 19% | 13 | None |
+| 6 coordinators | 81; 83; 83% | 5.3, of which the parts 3.2 | 3; 9; 9% | 17% | 214 | None |
+| 12 store nodes | 48; 51; 54% | 2.8, with 1.8 for readers | 12; 24; 24% | 33% | 99 | 123 MB/s, 53% busy |
+
+**The last were last because their hosts had no core.** Agents that needed a third of a core waited for one twice as long as they ran. Five hosts' rings overflowed, and the player fell 11 s behind.
+A few such hosts cost every trace its `complete`. A third of the traces were reopened and a quarter read back, so the parts took 3.2 cores. They take 0.85 when the hosts are prompt.
+
+In the thinned run on the best machines, before its fault, the stages were near their limit. The six coordinators then took 14 cores and the store nodes 6.
+
+Six sampled traces of the healthy run had a live host's spans in no revision. The three that the lab printed were of its last 20 s, with visits that ran 2 to 19 s after their triggers, and a gap for that host or for many late ones. The backlog of late work was not followed to its end.
+
+### What stands in the way now
+
+1. **A late host multiplies the coordinators' work by three.** A seal that names a bystander is unpacked and judged again, and a trace that ran there is read back. A ruling for the whole batch would cost nothing for each trace.
+2. **The first five seconds of a failover.** Four good survivors carry the storm afterwards, at 20,000 traces a second each and with a quarter of their machines idle. But the 44,000 traces that each inherits need about 560 MB more, and a survivor on a slower machine passes its overload to the others.
+3. **A hot host's agent has one thread.** It took 0.7 of a core at twice the storm, with no unflagged requests.
+4. **The machines.** In every run some machine of hosts lost a quarter to a half of its time, and which one changed from run to run. Choosing the best ones beforehand did not help.
