@@ -229,5 +229,6 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Checking cluster version 12](checking-cluster-version-12.md)
 - [Checking admission, dismissal and TraceQL](checking-admission-and-dismissal.md)
 - [Checking notes, stalls and the bucket](checking-notes-stalls-and-the-bucket.md)
+- [Checking the last fixes](checking-the-last-fixes.md)
 - [Racy tests and weak checks: which are mended](mending-weak-checks.md)
 - [Dropping the programs before 0.7.0](dropping-old-programs.md)

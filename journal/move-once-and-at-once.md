@@ -38,7 +38,8 @@ The figures in brackets are three runs of 04577e78. Other changes to the coordin
 | `pressure-outage` | 0 of 1, on a busy machine: see below | Not run |
 
 - **`pressure-thrice` with links has become worse, and I have not found why.** One more run, on a busy machine and with its player 2.8 s behind, had no error late. Its log shows every coordinator keeping none for 3 s as the overload began.
-  A peer that is not yet shedding would then get all their traces. The first thing to try is no move within 7 s of shedding.
+  A peer that is not yet shedding would then get all their traces. Commit d3c937e7 tried no move within 7 s of shedding, and was taken back. In alternating runs on a quiet machine, the row passed 4 of 6 with it and 4 of 6 without, with 1 to 52 errors late.
+  With CPU as the bound it passed 3 of 3 with it, and 1 of 3 without: one had 19 errors late, and one 27 untrue gaps. `pressure-slow` with links passed all six.
 - **`pressure-errors` with CPU may be worse too.** One run of 04577e78 on a busy machine passed, at 9% short in the middle.
 - **After the outage no error was refused, and each was whole in the end.** But the backlog outlasted the time allowed, so 2,910 later traces were late, and 325 traces had a first revision that called a live host `late`.
   Another run shared its cores for part of the outage. 04577e78 had 2,094 late and no such gap. Both show pins of 300 s, which I take for probes that waited for the frozen store.
