@@ -1,4 +1,4 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t backtrail:0.7.0 .
+# From the repository's root: docker build -f deploy/Dockerfile -t backtrail:0.9.0 .
 FROM rust:1.95-slim-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./

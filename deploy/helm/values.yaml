@@ -1,6 +1,6 @@
 # The defaults are for 2,000 hosts at 1.5 million requests a second, and a storm in which 5% of those are flagged.
 
-image: backtrail:0.7.0
+image: backtrail:0.9.0
 # Such as [{name: registry}].
 imagePullSecrets: []
 # For every pod.

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>backtrail</groupId>
   <artifactId>backtrail-opentelemetry</artifactId>
-  <version>0.7.0</version>
+  <version>0.9.0</version>
   <description>Adds Backtrail's trails and counts to the OpenTelemetry SDK, so that traces can be proven complete</description>
   <licenses>
     <license><name>Apache-2.0</name></license>

@@ -38,7 +38,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Text;
 
-const NEWEST_NUMBER: u8 = 12 + cfg!(feature = "next-version") as u8;
+const NEWEST_NUMBER: u8 = 13 + cfg!(feature = "next-version") as u8;
 
 /// The number of one release's formats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>backtrail</groupId>
   <artifactId>cases-quarkus</artifactId>
-  <version>0.7.0</version>
+  <version>0.9.0</version>
   <description>A service with Quarkus's own OpenTelemetry extension. Install the plug-in first.</description>
 
   <properties>

@@ -9,7 +9,7 @@
   </parent>
   <groupId>backtrail</groupId>
   <artifactId>cases</artifactId>
-  <version>0.7.0</version>
+  <version>0.9.0</version>
   <description>The Java services of the cases that all languages share. Install the plug-in first.</description>
 
   <properties>
