@@ -70,6 +70,7 @@ fn show(fleet: &Fleet) -> Value {
         "hosts": members(fleet).count(),
         "behind": hosts_where(fleet, |held| held.map_or(0, |held| held.fleet_serial) < serial),
         "ahead": ahead(fleet),
+        "silent": BTreeSet::from_iter(members(fleet).filter(|it| state(it) == "silent").map(|it| &it.entry.info.name)),
         "own_files": Value::from_iter(own_files.into_iter().map(own_file)),
         "own_file_rejected": hosts_where(fleet, |held| held.is_some_and(|held| held.is_own_rejected)),
     })

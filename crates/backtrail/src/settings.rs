@@ -199,7 +199,7 @@ fn scalar(value: &DeValue) -> Result<String, &'static str> {
     }
 }
 
-/// Runs a flag's own parser on one value.
+/// Runs a flag's own parser on one value. A value that `--help` hides is a secret, so the message leaves it out.
 fn check(arg: &Arg, value: &OsStr) -> Result<(), String> {
     let alone =
         Arg::new("value").value_parser(arg.get_value_parser().clone()).value_delimiter(arg.get_value_delimiter());
@@ -213,7 +213,8 @@ fn check(arg: &Arg, value: &OsStr) -> Result<(), String> {
         _ if error.kind() == ErrorKind::InvalidUtf8 => "give UTF-8 text".into(),
         _ => "give a value".into(),
     };
-    Err(format!("{value:?} is not valid: {advice}"))
+    let shown = if arg.is_hide_env_values_set() { "its value".into() } else { format!("{value:?}") };
+    Err(format!("{shown} is not valid: {advice}"))
 }
 
 #[cfg(test)]
@@ -281,6 +282,15 @@ mod tests {
         assert!(load("\n", &["--peers", "c:3"]).unwrap_err().starts_with("/etc/node.toml is empty"));
         assert!(load("\u{feff}", &["--peers", "c:3"]).unwrap_err().starts_with("/etc/node.toml is empty"));
         assert_eq!(load("# Defaults", &["--peers", "c:3"]).unwrap().pool_size, 1024);
+    }
+
+    #[test]
+    fn a_secret_that_is_not_valid_is_not_printed() {
+        let arg = Arg::new("key").hide_env_values(true).value_parser(parse::size);
+        assert_eq!(
+            check(&arg, "hunter2".as_ref()),
+            Err("its value is not valid: give a size such as 64MiB or 2GB".into())
+        );
     }
 
     #[test]

@@ -30,6 +30,7 @@ pub mod field {
     pub const DOUBLE: u32 = 4;
     pub const ARRAY: u32 = 5;
     pub const MAP: u32 = 6;
+    pub const BYTES: u32 = 7;
     /// The elements of an array or map.
     pub const ITEMS: u32 = 1;
 }

@@ -13,6 +13,12 @@ const SHORTEST_PART: usize = 8;
 const LONG_PART: usize = 64;
 const MOST_ELLIPSES: usize = 16;
 
+/// A value's start and its end, one of which every repeat contains.
+pub fn shortest_parts(value: &[u8]) -> [&[u8]; 2] {
+    let len = value.len().min(SHORTEST_PART);
+    [&value[..len], &value[value.len() - len..]]
+}
+
 /// The first ellipses of a text, each with any quote just before it.
 pub fn ellipses(text: &[u8]) -> Vec<Range<usize>> {
     let starts = ["...", "…"].into_iter().flat_map(|dots| memmem::find_iter(text, dots).take(MOST_ELLIPSES));

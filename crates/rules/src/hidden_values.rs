@@ -30,6 +30,11 @@ impl HiddenValues {
         }
     }
 
+    /// False only if a text with this plain reading repeats no value.
+    pub fn may_be_in(&self, plain: &[u8]) -> bool {
+        plain.windows(SHORTEST_REPEATED).any(|head| self.0.contains(&hash(head, false)))
+    }
+
     /// The parts of `text` that spell a value, as whole words or numbers. It is all of a text that takes too long to search.
     pub fn repeated_in<'a>(&self, text: &'a [u8]) -> Vec<&'a [u8]> {
         let (spelt, mut compared) = (Spelt::new(text), 0);

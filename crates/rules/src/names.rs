@@ -14,7 +14,7 @@ use crate::redact::MOST_COMPARED;
 use crate::spelling::Spelt;
 
 /// A shorter value must stand alone in a name, since `ate` is in `GET /rates` by chance.
-const SHORTEST_INSIDE_A_WORD: usize = 6;
+pub const SHORTEST_INSIDE_A_WORD: usize = 6;
 /// Most spans of HTTP are named by one of these, which tells nothing that is private.
 const METHODS: [&str; 9] = ["GET", "HEAD", "POST", "PUT", "DELETE", "CONNECT", "OPTIONS", "TRACE", "PATCH"];
 
@@ -114,32 +114,43 @@ fn without<'a>(
     route: Option<&[u8]>,
     alias: impl Fn(&[u8]) -> Vec<u8>,
 ) -> Cow<'a, [u8]> {
-    let route = route.and_then(|route| memchr::memmem::find(name, route).map(|start| start..start + route.len()));
     if values.is_empty() {
         return name.into();
     }
-    let (spelt, mut is_hidden) = (Spelt::new(name), Vec::new());
-    for value in values.iter().filter(|value| !is_method(value)) {
-        for (Range { start, end }, is_words) in spelt.repeats_of(value) {
-            if route.as_ref().is_some_and(|route| route.start <= start && end <= route.end) {
-                continue;
-            }
-            if value.len() >= SHORTEST_INSIDE_A_WORD || is_words {
-                is_hidden.resize(name.len(), false);
-                is_hidden[start..end].fill(true);
-            }
+    replaced(name, repeats(name, values.iter().map(|value| &**value), route), alias).map_or(name.into(), Cow::Owned)
+}
+
+/// The parts of `text` that repeat one of `values`, outside its `route`. They may overlap.
+pub fn repeats<'v>(text: &[u8], values: impl Iterator<Item = &'v [u8]>, route: Option<&[u8]>) -> Vec<Range<usize>> {
+    let route = route.and_then(|route| memchr::memmem::find(text, route).map(|start| start..start + route.len()));
+    let is_in_route =
+        |part: &Range<usize>| route.as_ref().is_some_and(|it| it.start <= part.start && part.end <= it.end);
+    let (spelt, mut found) = (Spelt::new(text), Vec::new());
+    for value in values.filter(|value| !is_method(value)) {
+        let counts = |(part, is_words)| (is_words || value.len() >= SHORTEST_INSIDE_A_WORD).then_some(part);
+        found.extend(spelt.repeats_of(value).into_iter().filter_map(counts).filter(|part| !is_in_route(part)));
+    }
+    found
+}
+
+/// `text` with `stand_in` in the place of each run of bytes that `parts` cover. `None` if they cover nothing.
+pub fn replaced(text: &[u8], mut parts: Vec<Range<usize>>, stand_in: impl Fn(&[u8]) -> Vec<u8>) -> Option<Vec<u8>> {
+    parts.retain(|part| !part.is_empty());
+    parts.sort_unstable_by_key(|part| part.start);
+    parts.dedup_by(|later, earlier| {
+        let overlaps = later.start <= earlier.end;
+        if overlaps {
+            earlier.end = earlier.end.max(later.end);
         }
+        overlaps
+    });
+    let (mut out, mut copied) = (Vec::new(), 0);
+    for part in parts {
+        out.extend_from_slice(&text[copied..part.start]);
+        copied = part.end;
+        out.extend(stand_in(&text[part]));
     }
-    if is_hidden.is_empty() {
-        return name.into();
-    }
-    let (mut out, mut rest) = (Vec::new(), name);
-    for run in is_hidden.chunk_by(|a, b| a == b) {
-        let part;
-        (part, rest) = rest.split_at(run.len());
-        out.extend(if run[0] { alias(part) } else { part.to_vec() });
-    }
-    out.into()
+    (copied > 0).then(|| [&out, &text[copied..]].concat())
 }
 
 /// Whether this place is neither inside a number nor inside a word, where a capital begins a new one.

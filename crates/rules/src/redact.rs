@@ -1,5 +1,6 @@
 //! Keeps the values of named attributes on their host: in spans and sources, and wherever Backtrail repeats them.
 
+mod copies;
 mod glance;
 
 use std::borrow::Cow;
@@ -7,10 +8,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use backtrail_model::conceal::is_alias;
 use backtrail_model::identity::REDACTED;
 use backtrail_model::proto::{Fields, SpanHead, Value, write_field};
 use backtrail_model::record::{self, Body, Record};
 use backtrail_model::{Cause, ClusterKey, Source, Text, service};
+use copies::Copies;
 pub use glance::Check;
 use serde::Deserialize;
 
@@ -120,6 +123,8 @@ enum Message {
     Value,
     Array,
     Text,
+    Bytes,
+    Key,
 }
 
 impl Message {
@@ -131,6 +136,8 @@ impl Message {
             (Self::Attributes(pairs), _) if pairs == number => Self::Pair,
             (Self::Pair, field::VALUE) | (Self::Array, field::ITEMS) => Self::Value,
             (Self::Value, field::STRING) => Self::Text,
+            (Self::Value, field::BYTES) => Self::Bytes,
+            (Self::Pair, field::KEY) => Self::Key,
             (Self::Value, field::ARRAY) => Self::Array,
             (Self::Value, field::MAP) => Self::Attributes(field::ITEMS),
             _ => return None,
@@ -165,6 +172,11 @@ impl Redactor {
         self.searches_urls && credentials::may_hold_url(key)
     }
 
+    #[inline]
+    fn is_command(&self, key: &[u8]) -> bool {
+        self.searches_urls && credentials::is_command(key)
+    }
+
     fn secrets_in(&self, text: &[u8]) -> Vec<Range<usize>> {
         let may_have_one = self.searches_urls && credentials::may_have_secret(text);
         if may_have_one { credentials::secrets_in(text, |name| self.hides(name)) } else { Vec::new() }
@@ -172,14 +184,12 @@ impl Redactor {
 
     /// The secrets of a URL in a name.
     fn secrets_in_name<'a>(&self, name: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
-        self.secrets_in(if credentials::may_have_url(name) { name } else { &[] })
-            .into_iter()
-            .map(|secret| &name[secret])
+        self.secrets_in(name).into_iter().map(|secret| &name[secret])
     }
 
     #[inline]
     fn has_secret_in_name(&self, name: &[u8]) -> bool {
-        credentials::may_have_url(name) && self.secrets_in_name(name).next().is_some()
+        credentials::may_have_secret(name) && self.secrets_in_name(name).next().is_some()
     }
 
     /// Whether it leaves a span as it is if each of its fields [passes](Self::passes).
@@ -220,7 +230,7 @@ impl Redactor {
 
     fn searched_name<'a>(&self, name: &'a [u8], span: &[u8]) -> Cow<'a, [u8]> {
         let mut search = Search::new(self, REDACTED);
-        search.rewrite(span, Message::Span, 0);
+        search.read(span, Message::Span);
         search.secrets(span).conceal(name)
     }
 
@@ -241,7 +251,7 @@ impl Redactor {
 
     fn learn_from(&mut self, bytes: &[u8], message: Message) {
         let mut search = Search::new(self, "");
-        search.rewrite(bytes, message, 0);
+        search.read(bytes, message);
         let texts = Vec::from_iter(search.hidden_texts().into_iter().map(Cow::into_owned));
         texts.iter().for_each(|text| Arc::make_mut(self.others.get_or_insert_default()).insert(text));
     }
@@ -271,18 +281,22 @@ impl Redactor {
         }
     }
 
-    /// Redacts a cause that was made under the `former` rules, which hid less. The redactor has learnt the trace's `spans`. A name
-    /// and a label stay only if the spans of that name show them to be plain.
+    /// Redacts a cause that was made under the `former` rules, or under these ones. The redactor has learnt the trace's `spans`.
+    /// A name and a label stay only if the spans of that name show them to be plain.
     pub fn conceal_again<'a>(&self, cause: &mut Cause, former: &Self, spans: impl Iterator<Item = &'a [u8]>) {
-        if (former.hides_service, former.hides_namespace) != (self.hides_service, self.hides_namespace) {
+        if !is_alias(cause.service.as_bytes()) {
             cause.service = self.service(&cause.service).into_owned();
         }
         let shown = |redactor: &Self, span| operations::name(&redactor.name(SpanHead::scan(span).name, span));
-        let own = Vec::from_iter(spans.filter(|span| shown(former, span) == cause.operation));
-        let changed = own.iter().map(|span| shown(self, span)).find(|name| *name != cause.operation);
-        let bare = || operations::name(&self.bare_name(cause.operation.as_bytes(), !own.is_empty()));
-        cause.operation = changed.unwrap_or_else(bare);
-        let labelled = own.iter().find(|span| failure(span, former).as_ref() == Some(&cause.error));
+        let own =
+            Vec::from_iter(spans.filter(|span| [former, self].iter().any(|it| shown(it, span) == cause.operation)));
+        if own.is_empty() && !is_alias(names::after_method(cause.operation.as_bytes())) {
+            cause.operation = operations::name(&self.bare_name(cause.operation.as_bytes(), false));
+        } else if let Some(name) = own.iter().map(|span| shown(self, span)).find(|name| *name != cause.operation) {
+            cause.operation = name;
+        }
+        let labelled =
+            own.iter().find(|span| [former, self].iter().any(|it| failure(span, it).as_ref() == Some(&cause.error)));
         cause.error = labelled.and_then(|span| failure(span, self)).unwrap_or_default();
         self.conceal_cause(cause, &labelled.map_or_else(Vec::new, |span| self.message_for_label(span)));
     }
@@ -379,12 +393,11 @@ impl Redactor {
     /// With an empty `mark`, the result is never longer than `span`.
     fn span_with_mark<'a>(&self, span: &'a [u8], mark: &str) -> Cow<'a, [u8]> {
         let mut search = Search::new(self, mark);
-        let redacted = search.rewrite(span, Message::Span, 0).map_or(Cow::Borrowed(span), Cow::Owned);
+        let redacted = search.redact(span, Message::Span).map_or(Cow::Borrowed(span), Cow::Owned);
         let redacted = search.secrets(span).conceal_names(&redacted).map_or(redacted, Cow::Owned);
         let statuses = || attribute::repeated(span, field::SPAN_STATUS);
-        let mut messages = statuses().flat_map(|status| attribute::repeated(status, field::STATUS_MESSAGE));
-        let hides_message =
-            messages.any(|text| !text.is_empty() && (self.hides_messages() || search.is_repeated_in(text)));
+        let hides_message = status_messages(span)
+            .any(|text| !text.is_empty() && (self.hides_messages() || search.is_repeated_in(text)));
         // A hidden code must not change whether the span counts as failed, so the status then says which it was.
         let hides_outcome = !mark.is_empty() && *redacted != *span && has_failed(span) != has_failed(&redacted);
         if !(hides_message || hides_outcome) {
@@ -410,13 +423,23 @@ impl Redactor {
         let mut source = Source { service: self.service(&source.service).into_owned(), ..source.clone() };
         let parts = [(&mut source.resource, field::RESOURCE_ATTRIBUTES), (&mut source.scope, field::SCOPE_ATTRIBUTES)];
         for (bytes, number) in parts.into_iter().filter(|_| !self.is_empty()) {
-            let redacted = Search::new(self, REDACTED).rewrite(bytes, Message::Attributes(number), 0);
+            let redacted = Search::new(self, REDACTED).redact(bytes, Message::Attributes(number));
             if let Some(redacted) = redacted {
                 *bytes = redacted;
             }
         }
         source
     }
+}
+
+/// A span's own name, and its events' names.
+fn names_of(span: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let events = attribute::repeated(span, field::SPAN_EVENTS);
+    attribute::repeated(span, field::SPAN_NAME).chain(events.flat_map(|it| attribute::repeated(it, field::EVENT_NAME)))
+}
+
+fn status_messages(span: &[u8]) -> impl Iterator<Item = &[u8]> {
+    attribute::repeated(span, field::SPAN_STATUS).flat_map(|status| attribute::repeated(status, field::STATUS_MESSAGE))
 }
 
 /// One walk through the attributes of a span, resource or scope.
@@ -432,8 +455,12 @@ struct Search<'a> {
     hidden: Vec<&'a [u8]>,
     /// The present value's key is one that the redactor [searches](Redactor::searches).
     may_hold_url: bool,
-    /// The secrets that were cut out of URLs.
+    /// Inside a command's arguments: whether the last one was a flag that a secret follows.
+    follows_flag: Option<bool>,
+    /// The secrets that were found in URLs and commands.
     cut: Vec<&'a [u8]>,
+    /// Set for a second walk, once the first has found the hidden values.
+    copies: Option<Copies<'a>>,
 }
 
 impl<'a> Search<'a> {
@@ -443,7 +470,50 @@ impl<'a> Search<'a> {
             write_field(&mut mark, field::STRING, Value::Bytes(text.as_bytes()));
         }
         let (path, starts, hidden, cut) = Default::default();
-        Self { redactor, mark, text, path, starts, hidden, may_hold_url: false, cut }
+        Self { redactor, mark, text, path, starts, hidden, may_hold_url: false, follows_flag: None, cut, copies: None }
+    }
+
+    /// Finds the hidden values, and returns the message without them but with their copies. `None` where nothing changes.
+    fn read(&mut self, bytes: &'a [u8], message: Message) -> Option<Vec<u8>> {
+        if message == Message::Span {
+            let texts = names_of(bytes).chain(status_messages(bytes));
+            self.cut.extend(texts.flat_map(|text| self.redactor.secrets_in_name(text)));
+        }
+        self.rewrite(bytes, message, 0)
+    }
+
+    /// The message with no hidden value, and no copy of one in any attribute. `None` where nothing changes.
+    fn redact(&mut self, bytes: &'a [u8], message: Message) -> Option<Vec<u8>> {
+        let redacted = self.read(bytes, message);
+        let (values, others) = (self.hidden_texts(), self.redactor.others.as_deref());
+        if values.is_empty() && others.is_none() {
+            return redacted;
+        }
+        let route = (message == Message::Span).then(|| self.route(bytes)).flatten();
+        let copies = Some(Copies::new(values, others, route));
+        Self { copies, ..Self::new(self.redactor, self.text) }.rewrite(bytes, message, 0)
+    }
+
+    /// A key, a text or a value of bytes, without its secrets and copies. `None` where nothing changes.
+    fn rewrite_text(&mut self, bytes: &'a [u8], message: Message) -> Option<Vec<u8>> {
+        let mut parts = match (message, &mut self.follows_flag) {
+            (Message::Text, Some(flag)) => credentials::secrets_in_command(bytes, flag, |it| self.redactor.hides(it)),
+            (Message::Text, None) if self.may_hold_url => self.redactor.secrets_in(bytes),
+            _ => Vec::new(),
+        };
+        self.cut.extend(parts.iter().map(|secret| &bytes[secret.clone()]));
+        if let Some(copies) = &mut self.copies {
+            parts.extend(if message == Message::Key { copies.in_key(bytes) } else { copies.in_text(bytes) });
+        }
+        names::replaced(bytes, parts, |_| self.text.into())
+    }
+
+    fn is_copied_number(&mut self, value: &[u8]) -> bool {
+        self.copies.as_mut().is_some_and(|copies| {
+            let is_number = matches!(Fields::new(value).last(), Some((field::INTEGER | field::DOUBLE, _)));
+            let text = if is_number { attribute::text(value) } else { Cow::default() };
+            copies.in_text(&text).contains(&(0..text.len()))
+        })
     }
 
     /// Whether a rule names the key by itself, or after any of the keys that lead to it.
@@ -459,34 +529,40 @@ impl<'a> Search<'a> {
             self.hidden.push(bytes);
             return Some(self.mark.clone());
         }
-        if message == Message::Text {
-            let secrets = self.redactor.secrets_in(if self.may_hold_url { bytes } else { &[] });
-            self.cut.extend(secrets.iter().map(|secret| &bytes[secret.clone()]));
-            return (!secrets.is_empty()).then(|| credentials::replace(bytes, &secrets, self.text));
+        if message == Message::Value && self.is_copied_number(bytes) {
+            return Some(self.mark.clone());
+        }
+        if matches!(message, Message::Text | Message::Bytes | Message::Key) {
+            return self.rewrite_text(bytes, message);
         }
         if message != Message::Pair {
             return self.rewrite_fields(bytes, message, depth);
         }
         let keys = || attribute::repeated(bytes, field::KEY);
-        if let Some(key) = keys().find(|key| self.hides(key)) {
-            self.hidden.extend(attribute::repeated(bytes, field::VALUE));
-            let mut pair = Vec::new();
-            write_field(&mut pair, field::KEY, Value::Bytes(key));
-            if !self.mark.is_empty() {
-                write_field(&mut pair, field::VALUE, Value::Bytes(&self.mark));
-            }
-            return Some(pair);
-        }
-        let start = self.path.len();
+        let (hidden_key, start) = (keys().find(|key| self.hides(key)), self.path.len());
         self.starts.push(start);
         self.path.extend(keys().last().unwrap_or_default().iter().take(MAX_PATH_LEN).chain(b"."));
-        let outer = self.may_hold_url;
-        self.may_hold_url |= self.redactor.searches(&self.path[..self.path.len() - 1]);
-        let rewritten = self.rewrite_fields(bytes, message, depth);
-        self.may_hold_url = outer;
+        let (outer, path) = ((self.may_hold_url, self.follows_flag), &self.path[..self.path.len() - 1]);
+        self.may_hold_url |= self.redactor.searches(path);
+        self.follows_flag = self.follows_flag.or(self.redactor.is_command(path).then_some(false));
+        // A hidden pair is searched too, so that hiding it forgets none of the secrets inside it.
+        let is_searched = hidden_key.is_none() || self.copies.is_none() && start <= MAX_PATH_LEN;
+        let rewritten = is_searched.then(|| self.rewrite_fields(bytes, message, depth)).flatten();
+        (self.may_hold_url, self.follows_flag) = outer;
         self.starts.pop();
         self.path.truncate(start);
-        rewritten
+        let Some(key) = hidden_key else { return rewritten };
+        self.hidden.extend(attribute::repeated(bytes, field::VALUE));
+        let mut pair = Vec::new();
+        write_field(
+            &mut pair,
+            field::KEY,
+            Value::Bytes(self.rewrite_text(key, Message::Key).as_deref().unwrap_or(key)),
+        );
+        if !self.mark.is_empty() {
+            write_field(&mut pair, field::VALUE, Value::Bytes(&self.mark));
+        }
+        Some(pair)
     }
 
     fn rewrite_fields(&mut self, bytes: &'a [u8], message: Message, depth: u32) -> Option<Vec<u8>> {
@@ -536,22 +612,20 @@ impl<'a> Search<'a> {
             || self.redactor.has_secret_in_name(message)
     }
 
-    /// What the names in `span` must not repeat. A route that leaves anyway is no secret.
+    /// A route that leaves anyway is no secret.
+    fn route(&self, span: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        let route =
+            attribute::find(span, field::SPAN_ATTRIBUTES, ROUTE).filter(|_| !self.redactor.hides(ROUTE.as_bytes()));
+        route.map(attribute::text).filter(|route| !self.redactor.has_secret_in_name(route))
+    }
+
+    /// What the names in `span` must not repeat.
     ///
     /// An internal span is often named after its request, as ASGI's `http send` is, and lacks that one's attributes. A
     /// request's own name may have its path in another form than its attributes: decoded, or without its prefix.
     fn secrets(&self, span: &'a [u8]) -> Secrets<'a> {
         let (mut values, head) = (self.hidden_texts(), SpanHead::scan(span));
-        let route = || {
-            let is_visible = !self.redactor.hides(ROUTE.as_bytes());
-            let route = attribute::find(span, field::SPAN_ATTRIBUTES, ROUTE).filter(|_| is_visible);
-            route.map(attribute::text).filter(|route| !self.redactor.has_secret_in_name(route))
-        };
-        let names = || {
-            let events = attribute::repeated(span, field::SPAN_EVENTS);
-            events.flat_map(|event| attribute::repeated(event, field::EVENT_NAME)).chain([head.name])
-        };
-        values.extend(names().flat_map(|name| self.redactor.secrets_in_name(name)).map(Cow::Borrowed));
+        let (route, names) = (|| self.route(span), || names_of(span));
         let has_hidden_path = !self.hidden.is_empty() && self.redactor.has_hidden_path(span);
         if head.kind <= KIND_INTERNAL || has_hidden_path {
             let is_route =

@@ -22,10 +22,18 @@ pub struct Reading {
     ellipses: OnceCell<Vec<Range<usize>>>,
 }
 
+fn plain(byte: u8) -> u8 {
+    if byte == b'+' { b' ' } else { byte.to_ascii_lowercase() }
+}
+
+/// The [`Reading::plain`] of a text that has no escape, which is far quicker to make than a [`Spelt`].
+pub fn only_reading(text: &[u8]) -> Option<Vec<u8>> {
+    memchr::memchr2(b'%', b'\\', text).is_none().then(|| text.iter().copied().map(plain).collect())
+}
+
 impl Reading {
     fn new(Decoded { bytes, places }: Decoded) -> Self {
         let kept = bytes.into_iter().zip(places).filter(|(byte, _)| *byte != b'\\');
-        let plain = |byte: u8| if byte == b'+' { b' ' } else { byte.to_ascii_lowercase() };
         let (plain, places) = kept.map(|(byte, place)| (plain(byte), place)).unzip();
         Self { plain, places, ellipses: OnceCell::new() }
     }

@@ -1,7 +1,7 @@
 //! A host that has never heard the fleet's rules does not know what it may send.
 //!
 //! It joins the fleet, pins and answers, but its triggers and records wait until a coordinator that has reached the store gives it
-//! those rules, or says that there are none. The causes of the waiting triggers are then redacted again.
+//! those rules, or says that there are none. Whenever the rules change, the causes of the waiting triggers are redacted again.
 
 use backtrail_model::{Cause, TraceId};
 use backtrail_rules::{Redactor, Rules};
@@ -9,7 +9,22 @@ use backtrail_rules::{Redactor, Rules};
 use super::Agent;
 use super::pin::Pin;
 
+/// A new link's offers wait this long for its `Welcome`, which comes with any rules that were set while the host was away.
+const WELCOME_MS: u64 = 300;
+
 impl Agent {
+    /// Call it as a link comes up.
+    pub(super) fn await_welcome(&mut self, link: usize) {
+        self.links[link].welcome_due_ms = self.reports.rules.map(|_| self.now.ms + WELCOME_MS);
+    }
+
+    pub(super) fn take_welcome(&mut self, link: usize) {
+        self.send_pong(link);
+        if self.links[link].welcome_due_ms.take().is_some() {
+            self.pins.touch_all();
+        }
+    }
+
     /// Call it before any link is up.
     pub fn await_fleets_rules(&mut self) {
         (self.links.awaits_rules, self.reports.info_stale) = (true, true);
@@ -21,19 +36,16 @@ impl Agent {
 
     /// `rules` are the host's own together with the fleet's. It commits.
     pub fn take_fleets_rules(&mut self, rules: Rules) {
-        let former = self.judge.redactor().clone();
         self.set_rules(rules);
         if std::mem::take(&mut self.links.awaits_rules) {
-            if former != *self.judge.redactor() {
-                self.redact_causes_again(&former);
-            }
             self.pins.touch_all();
             self.commit();
         }
     }
 
-    fn redact_causes_again(&mut self, former: &Redactor) {
-        let mut pinned = Vec::from_iter(self.pins.all.values().map(|pin| pin.trace));
+    pub(super) fn redact_causes_again(&mut self, former: &Redactor) {
+        let mut pinned =
+            Vec::from_iter(self.pins.all.values().filter(|pin| !pin.pending.is_empty()).map(|pin| pin.trace));
         pinned.sort_unstable();
         for trace in pinned {
             let hash = self.settings.key.hash(trace);

@@ -45,6 +45,8 @@ pub struct Link {
     tier_version: u64,
     pub up: bool,
     pub up_since_ms: u64,
+    /// Until then, or until its `Welcome`, it is offered nothing.
+    pub welcome_due_ms: Option<u64>,
     /// What its last checkpoint listed.
     pub listing: super::checkpoints::Listing,
     has_ended: bool,
@@ -342,6 +344,7 @@ impl Agent {
         }
         self.now = now;
         self.announce();
+        self.await_welcome(link);
         let hello = self.hello();
         let link = &mut self.links[link];
         (link.up, link.up_since_ms, link.quiet_ms) = (true, now.ms, now.ms);

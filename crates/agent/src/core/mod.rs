@@ -374,7 +374,7 @@ impl Agent {
             ToAgent::Covered { trace, triggers } => self.note_covered(trace, &triggers),
             ToAgent::Allow { trace, ticket, allowance } => self.allow(link, trace, ticket, allowance),
             ToAgent::HadExporters { delay_ms } => drop(self.ingest(now, &Batch::new(Feed::Exporter { delay_ms }))),
-            ToAgent::Welcome => self.send_pong(link),
+            ToAgent::Welcome => self.take_welcome(link),
             ToAgent::KeepStay(stay) => self.keep_stay(link, *stay),
             ToAgent::ForgetStay(id) => self.reports.stays.forget(id),
             ToAgent::ClearService(service) => self.clear_service(&service),

@@ -175,6 +175,7 @@ impl Agent {
         let backoff = || self.links.backoff_until_ms(owner, pin, self.was_called(hash));
         let until_ms =
             self.links[owner].is_overloaded(now_ms).then(backoff).flatten().max(self.handover_ms(hash, pin, owner));
+        let until_ms = until_ms.max(self.links[owner].welcome_due_ms);
         if Some(now_ms) < until_ms {
             return until_ms;
         }

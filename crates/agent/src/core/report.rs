@@ -29,7 +29,7 @@ pub struct Reports {
     pub stays: super::kept_stays::KeptStays,
     /// `hello` may no longer be right.
     pub info_stale: bool,
-    rules: Option<HeldRules>,
+    pub rules: Option<HeldRules>,
     /// The last status that was sent, when, and on which link.
     status: HostStatus,
     status_ms: Option<u64>,

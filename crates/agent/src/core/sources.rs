@@ -257,7 +257,11 @@ impl Agent {
 
     pub fn set_rules(&mut self, rules: Rules) {
         self.lost_waiting_ms = self.waiting_since_ms();
+        let former = self.judge.redactor().clone();
         self.judge.set_rules(rules.with_key(self.settings.key));
+        if former != *self.judge.redactor() {
+            self.redact_causes_again(&former);
+        }
         // What is redacted may have changed.
         self.templates.forget_marks();
         self.links.iter_mut().for_each(|link| link.sources_sent.clear());

@@ -192,7 +192,7 @@ async fn open(config: &Config, node: &Node, trail_key: TrailKey) -> anyhow::Resu
 
 fn open_in(memory: Memory, config: &Config, node: &Node, trail_key: TrailKey) -> anyhow::Result<Host> {
     let (seeds, in_data_dir) = (&config.coordinators, || format!("--data-dir {}", config.data_dir.display()));
-    let rules = HostRules::open(config, &node.name)?;
+    let rules = HostRules::open(config, &node.name, node.cluster_key)?;
     let boot = std::fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the kernel's boot ID")?;
     let settings = Settings {
         name: node.name.as_str().into(),

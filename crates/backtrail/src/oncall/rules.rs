@@ -12,8 +12,10 @@ use serde_json::{Value, json};
 use super::client::{Client, ClientArgs, decode};
 use super::text::{self, JsonEscaper, count, harmless};
 
-/// A host that is up has reported by then.
-const PATIENCE: Duration = Duration::from_secs(15);
+/// By then a host has reported, or counts as silent.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// By then each coordinator has synced several times. It has passed the rules on, and named the hosts that had only just joined.
+const SYNCED_AFTER: Duration = Duration::from_secs(1);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -44,6 +46,7 @@ struct Answer {
     hosts: u64,
     behind: Vec<String>,
     ahead: Vec<String>,
+    silent: Vec<String>,
     /// The most common comes first.
     own_files: Vec<OwnFile>,
     own_file_rejected: Vec<String>,
@@ -65,19 +68,20 @@ pub async fn run(Args { set, confirm, check, client: args }: Args) -> anyhow::Re
         Some(file) => {
             let request = json!({"text": read(file)?, "confirm": confirm, "dry_run": check.is_some()});
             let answer = decode(client.put("rules", &request).await?).await?;
-            await_hosts(&client, answer).await
+            if set.is_some() { await_hosts(&client, answer).await } else { answer }
         }
         None => client.read("rules", &[]).await?,
     };
-    let mut out = std::io::stdout();
+    let (mut out, json, answer) = (std::io::stdout(), format!("{answer}\n"), Answer::deserialize(answer)?);
+    let outcome = if set.is_some() { answer.check_hosts() } else { Ok(()) };
     if args.json {
-        return Ok(out.write_all(&JsonEscaper::default().pass(format!("{answer}\n").as_bytes()))?);
-    }
-    let answer = Answer::deserialize(answer)?;
-    if check.is_some() {
+        out.write_all(&JsonEscaper::default().pass(json.as_bytes()))?;
+        return outcome;
+    } else if check.is_some() {
         return Ok(write!(out, "The file is valid.\n{}", answer.warnings(usize::MAX))?);
     } else if set.is_some() {
-        return Ok(write!(out, "{}", answer.summary(usize::MAX))?);
+        write!(out, "{}", answer.summary(usize::MAX))?;
+        return outcome;
     }
     // The text alone goes to standard output, so that it can be edited and set again.
     for line in answer.text.iter().flat_map(|text| text.lines()) {
@@ -87,12 +91,16 @@ pub async fn run(Args { set, confirm, check, client: args }: Args) -> anyhow::Re
     Ok(write!(std::io::stderr(), "{none}{}", answer.summary(usize::MAX))?)
 }
 
-/// The last answer, once no host is behind or the time is up.
+/// The last answer, once every live host has the rules or the time is up.
 async fn await_hosts(client: &Client, mut answer: Value) -> Value {
-    let began = Instant::now();
-    while answer["behind"][0].is_string() && began.elapsed() < PATIENCE {
+    let (began, mut is_done) = (Instant::now(), false);
+    tokio::time::sleep(SYNCED_AFTER - BETWEEN_LOOKS).await;
+    while !is_done && began.elapsed() < PATIENCE {
         tokio::time::sleep(BETWEEN_LOOKS).await;
-        answer = client.read("rules", &[]).await.unwrap_or(answer);
+        if let Ok(read) = client.read("rules", &[]).await {
+            answer = read;
+            is_done = Answer::deserialize(&answer).is_ok_and(|it| it.check_hosts().is_ok());
+        }
     }
     answer
 }
@@ -108,6 +116,17 @@ pub(super) async fn status(client: &Client, most: usize) -> anyhow::Result<Strin
 }
 
 impl Answer {
+    /// A silent host gets the rules before it sends anything more. If all are silent, the fault may be between them and the store.
+    fn check_hosts(&self) -> anyhow::Result<()> {
+        let lacking = Vec::from_iter(self.behind.iter().chain(&self.ahead));
+        let have_none = self.hosts > 0 && lacking.len() as u64 == self.hosts;
+        anyhow::ensure!(
+            !have_none && lacking.iter().all(|host| self.silent.contains(host)),
+            "the store has the rules, but hosts that may be running do not have them yet: `backtrail rules` shows when they do"
+        );
+        Ok(())
+    }
+
     fn summary(&self, most: usize) -> String {
         let line = |set_at: &String| {
             let (have, hosts) = (self.hosts.saturating_sub((self.behind.len() + self.ahead.len()) as u64), self.hosts);
@@ -132,4 +151,12 @@ impl Answer {
         };
         lists.into_iter().filter(|(_, items)| !items.is_empty()).map(line).collect()
     }
+}
+
+#[test]
+fn setting_rules_succeeds_only_once_every_live_host_has_them() {
+    let succeeds = |answer| Answer::deserialize::<Value>(answer).unwrap().check_hosts().is_ok();
+    assert!(succeeds(json!({"hosts": 0})) && succeeds(json!({"hosts": 2, "behind": ["a"], "silent": ["a"]})));
+    assert!(!succeeds(json!({"hosts": 2, "behind": ["a"]})) && !succeeds(json!({"hosts": 2, "ahead": ["a"]})));
+    assert!(!succeeds(json!({"hosts": 2, "behind": ["a", "b"], "silent": ["a", "b"]})));
 }

@@ -51,7 +51,7 @@ impl Redactor {
     pub fn check_of_attribute(&self, key: &[u8], number: u32) -> Check {
         match number {
             field::ARRAY | field::MAP => Check::All,
-            _ if key.len() > MAX_PATH_LEN || self.hides(key) => Check::All,
+            _ if key.len() > MAX_PATH_LEN || self.hides(key) || self.is_command(key) => Check::All,
             field::STRING if self.searches(key) => Check::Url,
             _ => Check::Nothing,
         }

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod behind;
+mod changed_rules;
 mod clocks;
 mod earlier_copies;
 mod full_rings;

@@ -1,7 +1,5 @@
 //! What a link carries where rules redact.
 
-use std::collections::BTreeMap;
-
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::flag;
 use backtrail_wire::frame::Codec;
@@ -9,8 +7,8 @@ use backtrail_wire::uplink::{self, Sender};
 
 use super::*;
 
-const MARKER: &[u8] = b"xqzmarker";
-const REQUEST: u8 = flag::AUTOMATIC | flag::ENTRY | flag::TOP;
+pub(super) const MARKER: &[u8] = b"xqzmarker";
+pub(super) const REQUEST: u8 = flag::AUTOMATIC | flag::ENTRY | flag::TOP;
 
 /// `bytes` as the field that `path` leads to, outermost number first.
 pub fn wrap(path: &[u32], bytes: &[u8]) -> Vec<u8> {
@@ -35,7 +33,7 @@ pub(super) fn failed_span(attributes: &[u8], message: &[u8]) -> Vec<u8> {
 }
 
 /// All that the links would carry, before compression.
-fn traffic(rig: &mut Rig) -> Vec<u8> {
+pub(super) fn traffic(rig: &mut Rig) -> Vec<u8> {
     let mut messages = rig.sent.drain(..).map(|(_, message)| message).collect();
     let (mut codec, mut frames, mut plain) = (Codec::default(), Vec::new(), Vec::new());
     Sender::default().encode(&mut codec, &mut uplink::Shared::default(), &mut messages, &mut frames);
@@ -616,46 +614,4 @@ fn a_piece_that_began_on_trust_has_each_record_once_and_no_later_spans_value() {
         let sent = String::from_utf8_lossy(&traffic(&mut rig)).into_owned();
         assert!(sent.contains("greet ") && !sent.contains("xqzmarker"), "{trace}");
     }
-}
-
-/// A new host, on which a request has failed whose name and message repeat its `card`.
-fn new_host_with_a_failure() -> Rig {
-    let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.agent.await_fleets_rules();
-    let (card, name) = (pair(&[9], "card", &wrap(&[1], MARKER)), wrap(&[5], b"charge xqzmarker"));
-    let spans = [failed_span(&[name, card].concat(), MARKER), failed_span(&wrap(&[5], b"quote"), b"NoRate")];
-    rig.record(&[record(1, 1, REQUEST, Body::Span(&spans[0])), record(2, 1, REQUEST, Body::Span(&spans[1]))]);
-    rig.ask(0, 1, Class::Error);
-    rig.wait(3_000);
-    rig
-}
-
-#[test]
-fn a_new_host_sends_no_label_and_no_span_until_it_has_the_fleets_rules() {
-    for (rules, is_shown) in [("redact = ['card']", false), ("# None", true)] {
-        let mut rig = new_host_with_a_failure();
-        assert!(rig.agent.is_pinned(id(1)) && rig.uncovered.is_empty());
-        assert!(!String::from_utf8_lossy(&traffic(&mut rig)).contains("xqzmarker"));
-        rig.agent.take_fleets_rules(Rules::parse(rules).unwrap());
-        rig.advance();
-        let causes = BTreeMap::from_iter(rig.sent.iter().filter_map(|(_, message)| match message {
-            ToCoordinator::Offer(offer) if let OfferReason::Fired { cause, .. } = &offer.reason => {
-                Some((offer.trace, cause.clone()))
-            }
-            _ => None,
-        }));
-        assert!(causes[&id(1)].operation.starts_with("charge "));
-        assert_eq!((&*causes[&id(2)].operation, &*causes[&id(2)].error), ("quote", "NoRate"));
-        let sent = String::from_utf8_lossy(&traffic(&mut rig)).into_owned();
-        assert!(sent.contains("card") && sent.contains("xqzmarker") == is_shown, "{rules}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: the service's name has left the host")]
-fn known_issue_a_new_host_names_no_service_until_it_has_the_fleets_rules() {
-    let mut rig = new_host_with_a_failure();
-    let names_one =
-        |(_, it): (_, ToCoordinator)| matches!(it, ToCoordinator::Hello(it) if !it.info.services.is_empty());
-    assert!(!rig.sent.drain(..).any(names_one), "KNOWN ISSUE: the service's name has left the host");
 }
