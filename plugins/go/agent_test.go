@@ -98,7 +98,7 @@ func spareOutsiders() {
 			} else {
 				serveAtBoundary(next, w, r)
 			}
-		}, seeCall)
+		}, seeCall, stockOf)
 	}
 }
 

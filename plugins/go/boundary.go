@@ -13,7 +13,11 @@ const lacksOverlay = "Go was built without -overlay; add it, or set BACKTRAIL_WR
 // overlaid is what plugins/go/overlay makes of an [http.Server].
 type overlaid interface {
 	visits.Marks
-	BacktrailInstall(serve func(http.Handler, http.ResponseWriter, *http.Request), call func(*http.Request) *http.Request)
+	BacktrailInstall(
+		serve func(http.Handler, http.ResponseWriter, *http.Request),
+		call func(*http.Request) *http.Request,
+		stock func(http.ResponseWriter) http.ResponseWriter,
+	)
 }
 
 // watched is what the overlay makes of a server's own writer.
@@ -25,7 +29,7 @@ type watched interface {
 func hookNetHTTP(processor *visits.Processor) {
 	if server, isOverlaid := any(&http.Server{}).(overlaid); isOverlaid {
 		processor.Marks = server
-		server.BacktrailInstall(serveAtBoundary, seeCall)
+		server.BacktrailInstall(serveAtBoundary, seeCall, stockOf)
 	} else {
 		reportUnseen(processor, lacksOverlay)
 	}

@@ -3,6 +3,7 @@ package backtrail
 import (
 	"net/http"
 	"reflect"
+	"runtime"
 	"strings"
 )
 
@@ -13,6 +14,17 @@ const hidesStreams = "a middleware is outside h2c.NewHandler; put that outermost
 // mayBeginH2C is true of many ordinary requests too. Java's HttpClient offers the upgrade to every server.
 func mayBeginH2C(r *http.Request) bool {
 	return r.Method == "PRI" || r.Header["Upgrade"] != nil && strings.Contains(strings.ToLower(r.Header.Get("Upgrade")), "h2c")
+}
+
+// isCalledByH2C tells whose a hijack is. The request's header cannot, since its client chooses that.
+func isCalledByH2C() bool {
+	var callers [64]uintptr
+	for frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])]); ; {
+		frame, hasMore := frames.Next()
+		if found := strings.Contains(frame.Function, "/h2c."); found || !hasMore {
+			return found
+		}
+	}
 }
 
 // withBoundaryInside returns a copy of h2c's handler whose streams pass the boundary, or nil for any other handler.

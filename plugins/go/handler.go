@@ -27,6 +27,9 @@ func (t traced) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		t.next.ServeHTTP(w, r)
 		return
 	}
+	if ctx := visits.StandInUnder(r.Context()); ctx != nil {
+		r = r.WithContext(ctx)
+	}
 	request, isTraced := processor.RequestOf(r.Context())
 	if !isTraced || !request.Keep() {
 		serve(processor, t.next, w, r, false)
@@ -56,9 +59,8 @@ type serving struct {
 	response
 	inner *http.Request
 	// route is the pattern that the span's attribute has.
-	route                                  string
-	formerMark                             *visits.Mark
-	isBoundary, isKept, ownsSpan, hasEnded bool
+	route                                 string
+	isKept, ownsSpan, holdsSpan, hasEnded bool
 }
 
 func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter, outer *http.Request, isBoundary bool) {
@@ -67,27 +69,36 @@ func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter
 	if !isBoundary {
 		request, isTraced = processor.RequestOf(outer.Context())
 	}
-	s := &serving{inner: outer, isBoundary: isBoundary, isKept: !isBoundary, ownsSpan: !isTraced}
+	s := &serving{inner: outer, isKept: !isBoundary, ownsSpan: !isTraced}
 	// The server removes a form's temporary files, and an outer middleware may read the pattern.
 	defer func() { outer.MultipartForm, outer.Pattern = s.inner.MultipartForm, s.inner.Pattern }()
+	isWrapped := false
 	if s.ownsSpan {
+		if handler, isOutermost := next.(traced); isBoundary && isOutermost {
+			// No middleware lies between the two, so Handler has nothing to add.
+			next, s.isKept, isWrapped = handler.next, true, true
+		}
 		pattern := patternOf(next, outer)
-		ctx, span := processor.StartRequest(outer.Context(), outer.Header, requestName(outer.Method, pattern), make(attributes, 0, 12).server(outer))
-		s.inner = outer.WithContext(ctx)
+		pairs := make(attributes, 0, 12).server(outer)
+		ctx, span := processor.StartRequest(outer.Context(), outer.Header, requestName(outer.Method, pattern), pairs, !s.isKept)
+		if isBoundary {
+			// The server puts undeclared trailers into its own request, so the handler must get that one.
+			*outer = *outer.WithContext(ctx)
+		} else {
+			s.inner = outer.WithContext(ctx)
+		}
 		if request, isTraced = span.Request(); !isTraced {
 			next.ServeHTTP(w, s.inner)
 			return
 		}
-		if isBoundary {
-			request.StandIn()
-		}
-		if handler, isOutermost := next.(traced); isBoundary && isOutermost {
-			// No middleware lies between the two, so Handler has nothing to add.
-			next, s.isKept, s.route = handler.next, request.Keep(), pattern
+		if isWrapped {
+			s.route = pattern
 			nameRequest(request, outer.Method, pattern, "")
 		}
 	}
-	s.formerMark = request.MarkGoroutine()
+	if s.holdsSpan = request.Hold(w.Header(), isBoundary); isWrapped {
+		request.Keep()
+	}
 	s.watch(request, w, s.inner)
 	hasReturned := false
 	defer func() {
@@ -107,7 +118,7 @@ func serve(processor *visits.Processor, next http.Handler, w http.ResponseWriter
 	}()
 	if isBoundary && mayBeginH2C(outer) {
 		// The connection's streams are requests of their own.
-		s.onHijack = func() { reportUnseen(processor, hidesStreams); s.end() }
+		s.onH2C = func() { reportUnseen(processor, hidesStreams); s.end() }
 	}
 	next.ServeHTTP(s.writer(), s.inner)
 	hasReturned = true
@@ -121,10 +132,9 @@ func (s *serving) end() {
 		}
 		endRequest(s.request, &s.response)
 	}
-	if s.isBoundary {
+	if s.holdsSpan {
 		s.request.Release()
 	}
-	s.request.Unmark(s.formerMark)
 }
 
 // patternOf asks the router ahead of time. A request that dies is known only by the name that it began with.
@@ -161,9 +171,9 @@ func endRequest(request visits.Request, response *response) {
 		return
 	}
 	known := make(attributes, 0, 2).number("http.response.status_code", status)
-	span.SetAttributes(known.number("http.response.body.size", int(response.written.Load()))...)
+	request.SetAttributes(known.number("http.response.body.size", int(response.written.Load()))...)
 	if status >= http.StatusInternalServerError {
-		span.SetStatus(codes.Error, span.Status().Description)
+		request.Fail("", span.Status().Description)
 	}
 	span.End()
 }

@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"sync"
 
-	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/sdk/resource"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
@@ -105,7 +104,7 @@ func (p *Provider) readProcessors() {
 }
 
 func (p *Provider) reportUnreadable() {
-	otel.Handle(errors.New(unreadableSDK))
+	visits.Warn(errors.New(unreadableSDK))
 	p.processor.Link.ReportUnfit(unreadableSDK)
 }
 

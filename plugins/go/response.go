@@ -48,9 +48,9 @@ type response struct {
 	cause func() error
 	// exchange stands in for the overlay. It is nil too if a middleware hides the server's writer.
 	exchange served.Exchange
-	// onHijack is nil for most requests.
-	onHijack func()
-	status   atomic.Int32
+	// onH2C is nil for most requests.
+	onH2C  func()
+	status atomic.Int32
 	// declared is the Content-Length that the handler owes.
 	declared, written atomic.Int64
 	// flushed is how much had been written at the last flush.
@@ -76,12 +76,18 @@ func (r *response) watch(request visits.Request, w http.ResponseWriter, asked *h
 
 // begin runs just before the header is fixed.
 func (r *response) begin(status int) {
-	isInterim := status < http.StatusOK && status != http.StatusSwitchingProtocols
-	if isInterim || r.status.Load() != 0 {
+	if r.status.Load() != 0 {
+		return
+	}
+	header, address := r.stock.Header(), ""
+	// A client that held a call's trail could pass for a service of the fleet.
+	if lines := header["Tracestate"]; lines != nil {
+		header["Tracestate"] = trail.Remove(lines)
+	}
+	if status < http.StatusOK && status != http.StatusSwitchingProtocols {
 		return
 	}
 	r.status.Store(int32(status))
-	header, address := r.stock.Header(), ""
 	if local, isTCP := r.ctx.Value(http.LocalAddrContextKey).(*net.TCPAddr); isTCP && r.tracestate != "" {
 		address = textOf(local)
 	}
@@ -219,7 +225,8 @@ func (r *response) noteRPCStatus() {
 // hasLeft reports whether the server needs no further write for the response.
 func (r *response) hasLeft() bool {
 	hasWholeLength := r.declared.Load() > 0 && r.written.Load() >= r.declared.Load()
-	return r.isHijacked.Load() || !r.hasUnflushed() && (hasWholeLength || r.hasNoBody())
+	// HTTP/2 ends the stream of a HEAD with its header, and drops what the handler writes.
+	return r.isHijacked.Load() || r.isHTTP2 && r.isHead && r.hasSent.Load() || !r.hasUnflushed() && (hasWholeLength || r.hasNoBody())
 }
 
 func (r *response) noteHijack(connection net.Conn, wasCut bool) {

@@ -93,3 +93,24 @@ func TestAGRPCStreamIsUndecidedIfItsConnectionEnds(t *testing.T) {
 		assert.Zero(t, agent.failures())
 	}
 }
+
+type ending struct {
+	health.UnimplementedHealthServer
+}
+
+func (e ending) Check(ctx context.Context, request *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
+	defer trace.SpanFromContext(ctx).End()
+	return e.UnimplementedHealthServer.Check(ctx, request)
+}
+
+func TestAGRPCCallHasItsStatusThoughItsHandlerHasEndedItsSpan(t *testing.T) {
+	agent, rpc, listener := start(t), grpc.NewServer(btgrpc.ServerOptions()...), httptest.NewUnstartedServer(nil).Listener
+	health.RegisterHealthServer(rpc, ending{})
+	go rpc.Serve(listener)
+	defer rpc.Stop()
+	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	health.NewHealthClient(connection).Check(t.Context(), &health.HealthCheckRequest{})
+	assert.Regexp(t, `rpc.grpc.status_code"\s+value:{int_value:12}`, agent.last().String())
+}

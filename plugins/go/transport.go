@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -85,7 +86,13 @@ func (t transport) send(ctx context.Context, processor *visits.Processor, r *htt
 	response, err := t.base.RoundTrip(r)
 	if err == nil && response != nil {
 		processor.Replied(ctx, firstLine(response.Header, replyHeader), hasAny(response.Header, trail.ProxyHeaders))
-		delete(response.Header, replyHeader)
+		if response.Header[replyHeader] != nil {
+			if !isStock {
+				// Another base may share one header among its callers, as a cache does.
+				response.Header = maps.Clone(response.Header)
+			}
+			delete(response.Header, replyHeader)
+		}
 		return response, nil
 	}
 	failed, isNetwork := errors.AsType[*net.OpError](err)

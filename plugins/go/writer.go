@@ -87,15 +87,23 @@ func (w *usualWriter) SetWriteDeadline(at time.Time) error {
 	return err
 }
 
+// stockOf lets [http.MaxBytesReader] tell the server to close the connection, which takes a private method.
+func stockOf(w http.ResponseWriter) http.ResponseWriter {
+	if own, isOwn := w.(*http1Writer); isOwn {
+		return own.response.stock
+	}
+	return w
+}
+
 func (w *http1Writer) ReadFrom(source io.Reader) (int64, error) { return w.response.readFrom(source) }
 
 func (w *http1Writer) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	r := w.response
 	wasCut := r.isCut()
 	connection, buffers, err := r.stock.(http.Hijacker).Hijack()
-	if err == nil && r.onHijack != nil {
+	if err == nil && r.onH2C != nil && isCalledByH2C() {
 		r.status.CompareAndSwap(0, http.StatusSwitchingProtocols)
-		r.onHijack()
+		r.onH2C()
 	} else if err == nil {
 		r.noteHijack(connection, wasCut)
 	}

@@ -2,6 +2,7 @@ package btgrpc
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -90,9 +91,9 @@ func removeTrails(options []grpc.CallOption) {
 	for _, option := range options {
 		switch option := option.(type) {
 		case grpc.HeaderCallOption:
-			withoutTrail(*option.HeaderAddr)
+			*option.HeaderAddr = withoutTrail(*option.HeaderAddr)
 		case grpc.TrailerCallOption:
-			withoutTrail(*option.TrailerAddr)
+			*option.TrailerAddr = withoutTrail(*option.TrailerAddr)
 		}
 	}
 }
@@ -129,7 +130,11 @@ func (s *clientStream) Header() (metadata.MD, error) {
 
 func (s *clientStream) Trailer() metadata.MD { return withoutTrail(s.ClientStream.Trailer()) }
 
+// withoutTrail leaves its argument as it is, since an interceptor may share that among its callers.
 func withoutTrail(received metadata.MD) metadata.MD {
-	delete(received, trail.ReplyHeader)
+	if received[trail.ReplyHeader] != nil {
+		received = maps.Clone(received)
+		delete(received, trail.ReplyHeader)
+	}
 	return received
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.opentelemetry.io/otel/attribute"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
@@ -35,11 +36,16 @@ type served struct {
 	// hasOwnError says that the handler has failed, other than by its connection's end.
 	hasOwnError atomic.Bool
 	panic       atomic.Pointer[string]
+	// held is nil unless the call has a span of its own, which no other hook holds.
+	held *visits.Request
 }
 
 func (h serverHandler) TagRPC(ctx context.Context, info *stats.RPCTagInfo) context.Context {
 	call := &served{start: time.Now()}
 	traced := context.WithValue(h.Handler.TagRPC(ctx, info), servedKey{}, call)
+	if request, found := requestOf(traced); found && request.Hold(nil, false) {
+		call.held = &request
+	}
 	// A call to an unknown method does not even get a trailer if its client has left.
 	call.stopWaiting = context.AfterFunc(ctx, func() { time.AfterFunc(beginningTime, func() { h.endIfDropped(traced, call) }) })
 	return traced
@@ -76,6 +82,8 @@ func (h serverHandler) HandleRPC(ctx context.Context, event stats.RPCStats) {
 				h.end(ctx, call, status.FromContextError(ctx.Err()).Err())
 				return
 			}
+			h.pass(ctx, call, event)
+			return
 		}
 	}
 	h.Handler.HandleRPC(ctx, event)
@@ -104,7 +112,18 @@ func noteReturn(ctx context.Context, err error) {
 }
 
 func (h serverHandler) end(ctx context.Context, call *served, err error) {
-	h.Handler.HandleRPC(ctx, &stats.End{BeginTime: call.start, EndTime: time.Now(), Error: err})
+	h.pass(ctx, call, &stats.End{BeginTime: call.start, EndTime: time.Now(), Error: err})
+}
+
+// pass also gives the call's status to the record of a span that the handler has ended, which otelgrpc leaves alone.
+func (h serverHandler) pass(ctx context.Context, call *served, end *stats.End) {
+	if request := call.held; request != nil {
+		defer request.Release()
+		if !request.Span().IsRecording() {
+			request.SetAttributes(attribute.Int("rpc.grpc.status_code", int(status.Code(end.Error))))
+		}
+	}
+	h.Handler.HandleRPC(ctx, end)
 }
 
 // isUnwinding reports whether a panic or a Goexit has called the deferred function that is running.

@@ -49,14 +49,6 @@ func notePanic(ctx context.Context) {
 	}
 }
 
-func markGoroutine(ctx context.Context) (unmark func()) {
-	if request, found := requestOf(ctx); found {
-		former := request.MarkGoroutine()
-		return func() { request.Unmark(former) }
-	}
-	return func() {}
-}
-
 // reply notes that the response begins, and returns the metadata that carries its trail.
 //
 // A response with no message has its trail in the trailer. A header would stop the client from retrying the call.
@@ -81,7 +73,6 @@ func reply(ctx context.Context) metadata.MD {
 }
 
 func serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	defer markGoroutine(ctx)()
 	defer notePanic(ctx)
 	response, err := handler(ctx, request)
 	noteReturn(ctx, err)
@@ -93,7 +84,6 @@ func serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 }
 
 func serveStream(server any, stock grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	defer markGoroutine(stock.Context())()
 	defer notePanic(stock.Context())
 	stream := &serverStream{ServerStream: stock}
 	err := handler(server, stream)

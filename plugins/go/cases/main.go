@@ -32,12 +32,22 @@ func main() {
 		w.(http.Flusher).Flush()
 		<-released
 	})
+	mux.HandleFunc("GET /inject", func(w http.ResponseWriter, r *http.Request) {
+		otel.GetTextMapPropagator().Inject(r.Context(), propagation.HeaderCarrier(w.Header()))
+	})
+	mux.HandleFunc("GET /page", func(w http.ResponseWriter, r *http.Request) {
+		_, _ = w.Write(make([]byte, 10_000))
+		<-r.Context().Done()
+	})
 	addFailures(mux)
 	handler := withLateWrite(traced(mux))
 	web, rpc := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { log.Fatal(grpcServer().Serve(rpc)) }()
 	fmt.Println("listening", web.Addr(), rpc.Addr())
-	log.Fatal(http.Serve(web, handler))
+	server := &http.Server{Handler: handler, Protocols: &http.Protocols{}}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	log.Fatal(server.Serve(web))
 }
 
 func traced(handler http.Handler) http.Handler {

@@ -30,6 +30,9 @@ func run(ctx context.Context, plan string) (status int, body string) {
 		return 500, ""
 	case "missing":
 		return 404, ""
+	case "end":
+		trace.SpanFromContext(ctx).End()
+		return run(ctx, rest)
 	case "die":
 		consume(rest)
 		os.Exit(1)

@@ -31,6 +31,7 @@ type patch struct{ file, anchor, text string }
 var patches = []patch{
 	{"net/http/roundtrip.go", "RoundTrip(req *Request) (*Response, error) {", "req = backtrailCall(req);"},
 	{"net/http/clientconn.go", "func (cc *ClientConn) RoundTrip(req *Request) (*Response, error) {", "req = backtrailCall(req);"},
+	{"net/http/request.go", "func MaxBytesReader(w ResponseWriter, r io.ReadCloser, n int64) io.ReadCloser {", "w = backtrailStock(w);"},
 	{"net/http/transport.go", "func (pc *persistConn) readLoop() {", "backtrailMute();"},
 	{"net/http/transport.go", "func (pc *persistConn) writeLoop() {", "backtrailMute();"},
 	{"net/http/server.go", "handler = globalOptionsHandler{}\n\t}", "; handler = backtrailServe(handler)"},

@@ -65,10 +65,12 @@ type Link struct {
 	// mu is held across requests to the agent, so nothing on a request's path takes it.
 	mu sync.Mutex
 	// Open visits may still write to a spool that has been given up, so each is kept.
-	spools      map[string]*spool
-	introduced  time.Time
-	warning     string
-	warnOfToken sync.Once
+	spools     map[string]*spool
+	introduced time.Time
+	warning    string
+	// untold has the warnings that wait for the lock's release.
+	untold           []error
+	hasWarnedOfToken bool
 	// isMisdirected says that the endpoint may be a Collector, which passes the exporter's spans on.
 	isMisdirected bool
 }
@@ -116,7 +118,7 @@ func (link *Link) Run(ctx context.Context) {
 // Flush renews what is known of the agent, and posts what waits. It fails only if a process with no spool cannot post.
 func (link *Link) Flush(ctx context.Context) (err error) {
 	link.mu.Lock()
-	defer link.mu.Unlock()
+	defer link.unlockAndWarn()
 	if time.Since(link.introduced) >= introductionLife {
 		err = link.meetAgent(ctx)
 	}
@@ -133,7 +135,9 @@ func (link *Link) Flush(ctx context.Context) (err error) {
 	link.introduced = time.Time{}
 	link.isMisdirected = link.isMisdirected || errors.Is(err, errStranger) || strings.Contains(err.Error(), "malformed HTTP")
 	if errors.Is(err, errToken) {
-		link.warnOfToken.Do(func() { otel.Handle(fmt.Errorf("the Backtrail agent at %s answers %w", link.url, err)) })
+		if !link.hasWarnedOfToken {
+			link.hasWarnedOfToken, link.untold = true, append(link.untold, fmt.Errorf("the Backtrail agent at %s answers %w", link.url, err))
+		}
 	} else {
 		link.warn("no Backtrail agent answers at " + link.url + "; still trying")
 	}
@@ -293,9 +297,19 @@ func (link *Link) CountLoss() {
 
 func (link *Link) warn(warning string) {
 	if warning != link.warning {
-		otel.Handle(errors.New(warning))
+		link.untold = append(link.untold, errors.New(warning))
 	}
 	link.warning = warning
+}
+
+// unlockAndWarn calls the application's error handler with no lock held, since that handler may flush.
+func (link *Link) unlockAndWarn() {
+	untold := link.untold
+	link.untold = nil
+	link.mu.Unlock()
+	for _, warning := range untold {
+		otel.Handle(warning)
+	}
 }
 
 func (link *Link) keyInFolder() trail.Key {

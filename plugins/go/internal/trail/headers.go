@@ -27,6 +27,17 @@ func Find(tracestate string) string {
 	return ""
 }
 
+// Remove returns the lines of a tracestate header without their bt members, and leaves its argument as it is.
+func Remove(lines []string) (kept []string) {
+	for _, line := range lines {
+		others := slices.DeleteFunc(strings.Split(line, ","), func(member string) bool { return Find(member) != "" })
+		if len(others) > 0 {
+			kept = append(kept, strings.Join(others, ","))
+		}
+	}
+	return kept
+}
+
 // Read parses a request's headers, each with its lines joined by commas. Unlike the stock propagator, it keeps the
 // trace beside unknown flags or a second traceparent, and the trail beside a malformed member.
 func Read(traceparent, tracestate string, key Key) trace.SpanContext {

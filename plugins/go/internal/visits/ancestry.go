@@ -16,6 +16,7 @@ type reading struct {
 	// parent is what it has read, since a later propagator may replace that.
 	parent trace.SpanContext
 	// outer is the open request whose headers a middleware has read again. So is standIn, if it was vacant then.
+	// A stand-in with a remote parent is there from the start, since a middleware may have a propagator of its own.
 	outer, standIn *place
 }
 
@@ -26,6 +27,14 @@ func (r *reading) Value(key any) any {
 		return r
 	}
 	return r.Context.Value(key)
+}
+
+// standInBeside returns the stand-in that has this parent too, or nil.
+func (r *reading) standInBeside(parent trace.SpanContext) *place {
+	if r.standIn == nil || keyOf(r.standIn.span.parent) != keyOf(parent) {
+		return nil
+	}
+	return r.standIn
 }
 
 var noReading reading
@@ -47,18 +56,30 @@ type ancestry struct {
 	open   *place
 	// standIn is the stand-in beside which the span starts, or nil.
 	standIn *place
-	read    *reading
+	// leaves is the open request for which this server span begins a new trace, as at a public endpoint, or nil.
+	leaves *place
+	// hasClaimed says that the span is to replace one of those two.
+	hasClaimed bool
+	read       *reading
 }
 
-func (p *Processor) ancestryOf(ctx context.Context, above trace.Span, kind trace.SpanKind) (a ancestry) {
+func (p *Processor) ancestryOf(ctx context.Context, above trace.Span, kind trace.SpanKind, config *trace.SpanConfig) (a ancestry) {
 	a.ctx, a.given, a.read = ctx, above.SpanContext(), &noReading
 	a.parent = a.given
 	if a.origin, a.open = p.originOf(above), p.placeOf(above); a.origin.visit != 0 && kind != trace.SpanKindServer {
 		return a
 	}
 	a.read = readingIn(ctx)
-	if standIn := a.read.standIn; standIn != nil && keyOf(standIn.span.parent) == keyOf(a.parent) {
-		a.standIn = standIn
+	a.standIn = a.read.standInBeside(a.parent)
+	switch standIn := a.read.standIn; {
+	case kind != trace.SpanKindServer && a.standIn != nil && a.standIn.current() == standIn && !config.NewRoot():
+		// A middleware has only read the headers, so the stand-in is still the request.
+		return p.ancestryOf(trace.ContextWithSpan(ctx, standIn.span), standIn.span, kind, config)
+	case kind != trace.SpanKindServer || !config.NewRoot() || a.standIn != nil && a.standIn.isVacant():
+	case standIn != nil && slices.ContainsFunc(config.Links(), standIn.isLinkToParent):
+		a.leaves = standIn.ifOpen()
+	case a.read.outer != nil:
+		a.leaves = a.read.outer.ifOpen()
 	}
 	// On a port that it shares with HTTP, otelgrpc calls the outer span a remote parent.
 	if outer := a.read.outer; outer != nil && a.parent.IsRemote() {

@@ -96,15 +96,25 @@ func (stock Propagator) Inject(ctx context.Context, carrier propagation.TextMapC
 		return
 	}
 	span, caller := above.SpanContext(), p.placeOf(above)
+	if caller != nil && caller.withheld != nil {
+		span = caller.withheld.decide()
+	}
 	carrier.Set("traceparent", trail.WriteParent(span))
-	if p.injectIntoResponse(caller, carrier) {
+	if caller.openRequest().isResponseHeader(carrier) || p.injectIntoResponse(caller, carrier) {
+		if others := span.TraceState().Delete(trail.Member); others.Len() > 0 {
+			carrier.Set("tracestate", others.String())
+		}
 		return
 	}
 	state := p.Link.State()
 	next := from.inbound.Next(span.SpanID(), p.call(caller, span, carrier), state.Crumb, cmp.Or(state.Key.Sign(span.TraceID()), from.inbound.Unchecked()))
 	carrier.Set("tracestate", trail.WriteState(next, span.TraceState()))
-	if from.isAdrift && p.Marks != nil {
-		p.checkAdrift(span.TraceID(), carrier)
+	switch {
+	case p.Marks == nil:
+	case from.isAdrift:
+		p.checkOwners(p.owners(), span.TraceID(), carrier)
+	case caller == nil || caller.visit.isLate:
+		p.checkOwners(p.openRequestOfGoroutine(), span.TraceID(), carrier)
 	}
 }
 

@@ -1,6 +1,8 @@
 package visits
 
 import (
+	"net/http"
+	"slices"
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
@@ -71,6 +73,30 @@ func (r Request) EndEarly(cut Cut) {
 		request.span.SetStatus(status.Code, status.Description)
 	case wasRecorded && cut.By != Client && !hadFailed && !failure.HasFailed(request.span):
 		r.processor.addSequel(request, role, status, facts)
+	}
+}
+
+// noteLateStatus takes attributes that come after a server span's end. A middleware sets the response's status once
+// the handler has returned, and the handler may have ended the span.
+func (s *Span) noteLateStatus(pairs []attribute.KeyValue) {
+	p, request := s.tracer.processor, s.place
+	defer p.guard()
+	at := slices.IndexFunc(pairs, func(pair attribute.KeyValue) bool {
+		isStatus := pair.Key == "http.response.status_code" || pair.Key == "http.status_code"
+		return isStatus && pair.Value.Type() == attribute.INT64 && pair.Value.AsInt64() >= http.StatusInternalServerError
+	})
+	if at < 0 || request.request != request || request.current() != request || request.movedTo.Load() != nil {
+		return
+	}
+	status := sdktrace.Status{Code: codes.Error}
+	request.visit.mu.Lock()
+	isNews, wasRecorded, role := request.failure == nil, request.isRecorded, request.role
+	if isNews {
+		request.failure, request.facts = &status, append(request.facts, pairs[at])
+	}
+	request.visit.mu.Unlock()
+	if isNews && wasRecorded && !failure.HasFailed(s) {
+		p.addSequel(request, role, status, []attribute.KeyValue{pairs[at]})
 	}
 }
 

@@ -33,14 +33,18 @@ type place struct {
 	request *place
 	// outer is the span that a middleware further out has made for the same request, or nil.
 	outer *place
-	// boundary is nil unless the request began at its server's boundary.
+	// boundary is nil unless a hook of the plug-in's watches the request.
 	boundary atomic.Pointer[boundary]
+	// withheld is nil unless the span is a stand-in, and the application has a sampler or a processor.
+	withheld *withheld
+	// movedTo is the span that has taken this stand-in's request to another trace, or nil.
+	movedTo atomic.Pointer[place]
 	// responseStatus is the HTTP status of a request whose client has been sent some of its response.
 	responseStatus atomic.Int32
 	// writes counts the response's writes. It is zero unless the response owes bytes of its Content-Length.
 	writes atomic.Uint32
-	// mark is nil until a goroutine is marked as this request's.
-	mark atomic.Pointer[Mark]
+	// mark is nil unless the span is an entry, in a build with the overlay. Its goroutine had formerMark before.
+	mark, formerMark *mark
 	// isOpen says that the place is in the table.
 	isOpen atomic.Bool
 
@@ -97,6 +101,14 @@ func (open *place) openRequest() *place {
 		return nil
 	}
 	return open.request.ifOpen()
+}
+
+// openEntry is as openRequest, but also returns the open span itself if that is another kind of entry.
+func (open *place) openEntry() *place {
+	if request := open.openRequest(); request != nil || open == nil || open.mark == nil {
+		return request
+	}
+	return open
 }
 
 // placeOf returns nil unless the span is open. Only a bare span context or a wrapper of a span costs a search.
@@ -183,8 +195,8 @@ func (table *places) take(ended *place) bool {
 	if wasOpen {
 		s.remove(ended)
 	}
-	if mark := ended.mark.Load(); mark != nil {
-		mark.hasEnded.Store(1)
+	if ended.mark != nil {
+		ended.mark.end()
 	}
 	return wasOpen
 }

@@ -40,20 +40,20 @@ type Settings struct {
 type Processor struct {
 	Link *agent.Link
 	// Marks is nil in a build with no overlay.
-	Marks        Marks
-	settings     Settings
-	listeners    atomic.Pointer[[]sdktrace.SpanProcessor]
-	own          *otlp.Source
-	ownTracer    *tracer
-	stock        *sdktrace.TracerProvider
-	tracersMu    sync.RWMutex
-	tracers      map[scopeKey]*tracer
-	places       places
-	leaving      leaving
-	boot         atomic.Pointer[time.Time]
-	stop         context.CancelFunc
-	isShutDown   atomic.Bool
-	warnOfClient sync.Once
+	Marks             Marks
+	settings          Settings
+	listeners         atomic.Pointer[[]sdktrace.SpanProcessor]
+	own               *otlp.Source
+	ownTracer         *tracer
+	stock             *sdktrace.TracerProvider
+	tracersMu         sync.RWMutex
+	tracers           map[scopeKey]*tracer
+	places            places
+	leaving           leaving
+	boot              atomic.Pointer[time.Time]
+	stop              context.CancelFunc
+	isShutDown        atomic.Bool
+	hasWarnedOfClient atomic.Bool
 	// isReplaced keeps the watcher from sending another provider a probe at each look.
 	isReplaced bool
 }
@@ -85,9 +85,13 @@ func (p *Processor) Start() {
 func (p *Processor) guard() {
 	if problem := recover(); problem != nil {
 		p.Link.CountLoss()
-		otel.Handle(fmt.Errorf("the Backtrail plug-in has lost a record: %v", problem))
+		Warn(fmt.Errorf("the Backtrail plug-in has lost a record: %v", problem))
 	}
 }
+
+// Warn tells the application's error handler from another goroutine. The caller may hold a lock that the handler
+// needs, as when a logger's hook makes a call.
+func Warn(warning error) { go otel.Handle(warning) }
 
 // join gives a new span its place in a visit.
 func (p *Processor) join(s *Span, family *ancestry, from *origin) {
@@ -95,7 +99,7 @@ func (p *Processor) join(s *Span, family *ancestry, from *origin) {
 	added, above, aboveVisit := s.place, family.open, family.origin.visit
 	added.key, added.span, added.name, added.role = keyOf(s.own), s, s.Name(), roleSpan
 	if standIn := family.standIn; standIn != nil && standIn.visit.origin.visit == from.visit {
-		if standIn.key == added.key && added.succeed(standIn) {
+		if family.hasClaimed && added.succeed(standIn) {
 			return
 		}
 		above, aboveVisit = standIn, from.visit
@@ -117,12 +121,16 @@ func (p *Processor) join(s *Span, family *ancestry, from *origin) {
 	if s.kind == trace.SpanKindConsumer {
 		added.role = roleEntry
 	}
-	if s.kind == trace.SpanKindServer {
+	if s.kind == trace.SpanKindServer && !family.hasClaimed {
 		if added.outer = added.outerIn(family); added.outer != nil {
 			p.passName(s, added.outer)
 		}
 	}
+	p.markGoroutine(added)
 	p.places.put(added, nil)
+	if left := family.leaves; left != nil && left.key.trace != added.key.trace {
+		p.leaveTrace(left, added, family.hasClaimed)
+	}
 }
 
 func (p *Processor) newVisit(id trace.TraceID, number uint64, from origin, source *otlp.Source) *visit {
@@ -132,6 +140,7 @@ func (p *Processor) newVisit(id trace.TraceID, number uint64, from origin, sourc
 // lateVisit begins a visit for work under a span that has ended. Its parent is the visit that the work came from.
 func (p *Processor) lateVisit(span trace.SpanContext, source *otlp.Source, operation string, start time.Time) *visit {
 	late := p.newVisit(span.TraceID(), markedID(), originIn(span), source)
+	late.isLate = true
 	late.begin(false, start, late.origin.visit, "", operation)
 	return late
 }
@@ -142,6 +151,7 @@ func (p *Processor) finish(ended *place, span *record) {
 	if ended == nil || ended.holds(span) || !p.places.take(ended) {
 		return
 	}
+	p.unmarkGoroutine(ended)
 	if ended.outer != nil {
 		p.passOutcome(span, ended)
 	}

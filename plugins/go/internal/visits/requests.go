@@ -1,6 +1,7 @@
 package visits
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -26,7 +27,7 @@ type Request struct {
 }
 
 // place is that of the span which now stands for the request.
-func (r Request) place() *place { return r.first.current() }
+func (r Request) place() *place { return cmp.Or(r.first.movedTo.Load(), r.first).current() }
 
 // Span returns the request's own span.
 func (r Request) Span() *Span { return r.place().span }
@@ -41,10 +42,6 @@ func (p *Processor) RequestOf(ctx context.Context) (_ Request, found bool) {
 func (s *Span) Request() (_ Request, found bool) {
 	request := s.place.ifOpen().openRequest()
 	return Request{s.tracer.processor, request}, request != nil
-}
-
-func (p *Processor) isInRequest(span trace.SpanContext) bool {
-	return p.places.get(span).openRequest() != nil
 }
 
 // Respond notes that the client has been sent some of the response.
@@ -77,7 +74,7 @@ func (r Request) Trail(tracestate, address string) string {
 // SetAttributes gives them to the request's own span, or to its record if the span has ended.
 func (r Request) SetAttributes(pairs ...attribute.KeyValue) {
 	request := r.place()
-	if request.span.SetAttributes(pairs...); !request.span.IsRecording() {
+	if !request.span.setIfOpen(pairs) {
 		request.visit.mu.Lock()
 		defer request.visit.mu.Unlock()
 		request.facts = append(request.facts, pairs...)

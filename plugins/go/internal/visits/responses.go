@@ -1,6 +1,7 @@
 package visits
 
 import (
+	"reflect"
 	"regexp"
 	"runtime"
 
@@ -15,6 +16,16 @@ var (
 	responders  = regexp.MustCompile(`^(github\.com/gofiber/contrib/|connectrpc\.com/otelconnect)`)
 	lackHandler = regexp.MustCompile(`^github\.com/gofiber/contrib/`)
 )
+
+// isResponseHeader reports whether the carrier is the header of the request's own response. It takes nil too.
+func (open *place) isResponseHeader(carrier propagation.TextMapCarrier) bool {
+	header, isHTTP := carrier.(propagation.HeaderCarrier)
+	if open == nil || !isHTTP {
+		return false
+	}
+	b := open.boundary.Load()
+	return b != nil && b.header != nil && reflect.ValueOf(b.header).UnsafePointer() == reflect.ValueOf(header).UnsafePointer()
+}
 
 // injectIntoResponse reports whether the Inject that calls it is no call. The handler may inject under the same span.
 //

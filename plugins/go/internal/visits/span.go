@@ -47,6 +47,13 @@ func (s *Span) Links() []sdktrace.Link   { return read(s, (*record).Links) }
 func (s *Span) DroppedEvents() int       { return read(s, (*record).DroppedEvents) }
 func (s *Span) DroppedLinks() int        { return read(s, (*record).DroppedLinks) }
 
+func (s *Span) SpanContext() trace.SpanContext {
+	if w := s.place.withheld; w != nil {
+		return w.current()
+	}
+	return s.own
+}
+
 func (s *Span) TracerProvider() trace.TracerProvider { return s.tracer.processor.settings.Provider }
 
 func (s *Span) Attributes() []attribute.KeyValue { return read(s, (*record).Attributes) }
@@ -91,11 +98,18 @@ func (s *Span) addChild() {
 }
 
 func (s *Span) SetAttributes(pairs ...attribute.KeyValue) {
+	if !s.setIfOpen(pairs) && s.kind == trace.SpanKindServer {
+		s.noteLateStatus(pairs)
+	}
+}
+
+func (s *Span) setIfOpen(pairs []attribute.KeyValue) (isOpen bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.hasEnded {
 		s.set(pairs)
 	}
+	return !s.hasEnded
 }
 
 // set needs the lock.
@@ -167,18 +181,26 @@ func (s *Span) End(options ...trace.SpanEndOption) {
 			s.addPanic(problem, config.StackTrace())
 		}
 	}
-	if !s.freeze(config.Timestamp()) {
+	s.place.keep()
+	s.endAt(config.Timestamp())
+}
+
+func (s *Span) endAt(at time.Time) {
+	p, ended, w := s.tracer.processor, &s.record, s.place.withheld
+	if !s.freeze(at) || p.isShutDown.Load() {
 		return
 	}
-	if p := s.tracer.processor; !p.isShutDown.Load() {
-		if listeners := *p.listeners.Load(); len(listeners) > 0 {
-			ended := decoded{&s.record, sync.OnceValue(s.record.Attributes)}
-			for _, listener := range listeners {
-				listener.OnEnd(&ended)
-			}
-		}
-		p.finish(s.place.ifOpen(), &s.record)
+	if w != nil {
+		ended = new(s.record)
+		ended.own = w.current()
 	}
+	if listeners := *p.listeners.Load(); len(listeners) > 0 && (w == nil || w.isShown.Load()) {
+		shown := decoded{ended, sync.OnceValue(ended.Attributes)}
+		for _, listener := range listeners {
+			listener.OnEnd(&shown)
+		}
+	}
+	p.finish(s.place.ifOpen(), ended)
 }
 
 // freeze reports whether the span was open.

@@ -1,6 +1,7 @@
 package visits
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"reflect"
@@ -136,19 +137,27 @@ func (p *Processor) StartSpan(ctx context.Context, name string, kind trace.SpanK
 }
 
 // StartRequest starts the plug-in's own span for an HTTP request, under the parent that its headers name.
-func (p *Processor) StartRequest(ctx context.Context, header http.Header, name string, pairs []attribute.KeyValue) (context.Context, *Span) {
+func (p *Processor) StartRequest(ctx context.Context, header http.Header, name string, pairs []attribute.KeyValue, isStandIn bool) (context.Context, *Span) {
 	if trace.SpanContextFromContext(ctx).IsValid() {
 		// The server runs inside a span of its own, which must not gather every request.
 		ctx = trace.ContextWithSpanContext(ctx, trace.SpanContext{})
 	}
 	global := otel.GetTextMapPropagator()
 	isSeen := p.settings.Sampler != nil || p.settings.IDs != nil || len(*p.listeners.Load()) > 0
+	var family ancestry
 	if _, isUsual := global.(*WithBaggage); !isUsual || isSeen || header["Baggage"] != nil || p.isShutDown.Load() {
-		return p.StartSpan(global.Extract(ctx, &Headers{Header: header}), name, trace.SpanKindServer, pairs)
+		ctx = global.Extract(ctx, &Headers{Header: header})
+		family = p.ancestryOf(ctx, trace.SpanFromContext(ctx), trace.SpanKindServer, &trace.SpanConfig{})
+	} else {
+		// No code of the application's would see a context with the remote parent, so none is made.
+		parent := trail.Read(strings.Join(header["Traceparent"], ","), strings.Join(header["Tracestate"], ","), p.Link.State().Key)
+		family = ancestry{ctx: ctx, given: parent, parent: parent, read: &noReading}
 	}
-	// No code of the application's would see a context with the remote parent, so none is made.
-	parent := trail.Read(strings.Join(header["Traceparent"], ","), strings.Join(header["Tracestate"], ","), p.Link.State().Key)
-	return p.ownTracer.startIn(ctx, &ancestry{ctx: ctx, given: parent, parent: parent, read: &noReading}, name, trace.SpanKindServer, pairs, &trace.SpanConfig{})
+	ctx, span := p.ownTracer.startIn(ctx, &family, name, trace.SpanKindServer, pairs, &trace.SpanConfig{}, isStandIn && isSeen)
+	if isStandIn && span.parent.IsValid() {
+		ctx = &reading{Context: ctx, parent: readingIn(ctx).parent, standIn: span.place}
+	}
+	return ctx, span
 }
 
 func (t *tracer) start(ctx context.Context, name string, kind trace.SpanKind, pairs []attribute.KeyValue, config *trace.SpanConfig) (context.Context, *Span) {
@@ -159,33 +168,36 @@ func (t *tracer) start(ctx context.Context, name string, kind trace.SpanKind, pa
 	if config.NewRoot() {
 		above, under = nonRecording, trace.ContextWithSpanContext(ctx, trace.SpanContext{})
 	}
-	family := t.processor.ancestryOf(under, above, kind)
-	return t.startIn(ctx, &family, name, kind, pairs, config)
+	family := t.processor.ancestryOf(under, above, kind, config)
+	if parent := family.open; parent != nil && parent.withheld != nil {
+		family.given = parent.withheld.decide()
+		family.ctx = trace.ContextWithSpan(family.ctx, parent.span)
+	}
+	return t.startIn(ctx, &family, name, kind, pairs, config, false)
 }
 
-func (t *tracer) startIn(ctx context.Context, family *ancestry, name string, kind trace.SpanKind, pairs []attribute.KeyValue, config *trace.SpanConfig) (context.Context, *Span) {
+func (t *tracer) startIn(ctx context.Context, family *ancestry, name string, kind trace.SpanKind, pairs []attribute.KeyValue, config *trace.SpanConfig, isWithheld bool) (context.Context, *Span) {
 	p, s := t.processor, &Span{place: &place{source: t.source}}
 	s.tracer, s.parent, s.name, s.kind = t, family.given, name, trace.ValidateSpanKind(kind)
-	key, isSuccessor := family.claim()
-	if !isSuccessor {
-		if key = (spanKey{s.parent.TraceID(), markedSpanID()}); !key.trace.IsValid() {
-			key.trace = p.newTraceID(family.ctx)
-		}
+	key := spanKey{s.parent.TraceID(), markedSpanID()}
+	family.hasClaimed = s.kind == trace.SpanKindServer && cmp.Or(family.leaves, family.standIn).claim()
+	if family.hasClaimed && family.leaves == nil {
+		key = family.standIn.key
+	} else if !key.trace.IsValid() {
+		key.trace = p.newTraceID(family.ctx)
 	}
 
 	// The application's sampler decides only what its exporters get.
 	decided := sdktrace.SamplingResult{Decision: sdktrace.RecordAndSample, Tracestate: s.parent.TraceState()}
-	if p.settings.Sampler != nil {
+	if isWithheld {
+		s.place.withheld = &withheld{span: s, ctx: family.ctx}
+	} else if p.settings.Sampler != nil {
 		decided = p.settings.Sampler.ShouldSample(sdktrace.SamplingParameters{
 			ParentContext: family.ctx, TraceID: key.trace, Name: name, Kind: kind, Attributes: slices.Clone(pairs), Links: config.Links(),
 		})
 	}
 	from, member := p.originFor(family, key.trace, s.kind, pairs, config)
-	if decided.Tracestate.Get(trail.Member) != member {
-		decided.Tracestate = trail.WithMember(decided.Tracestate, member)
-	}
-	flags := s.parent.TraceFlags().WithSampled(decided.Decision == sdktrace.RecordAndSample)
-	s.own = trace.NewSpanContext(trace.SpanContextConfig{TraceID: key.trace, SpanID: key.span, TraceFlags: flags, TraceState: decided.Tracestate})
+	s.own = s.contextFor(key, &decided, member)
 
 	if s.start = config.Timestamp(); s.start.IsZero() {
 		s.start = time.Now()
@@ -200,10 +212,26 @@ func (t *tracer) startIn(ctx context.Context, family *ancestry, name string, kin
 		ctx, s.task = rt.NewTask(ctx, name)
 	}
 	if !p.isShutDown.Load() {
-		for _, listener := range *p.listeners.Load() {
-			listener.OnStart(ctx, s)
+		if !isWithheld {
+			s.announce(ctx)
 		}
 		p.join(s, family, &from)
 	}
 	return trace.ContextWithSpan(ctx, s), s
+}
+
+// contextFor takes the sampler's decision, and the bt member that the span's tracestate must have.
+func (s *Span) contextFor(key spanKey, decided *sdktrace.SamplingResult, member string) trace.SpanContext {
+	state := decided.Tracestate
+	if state.Get(trail.Member) != member {
+		state = trail.WithMember(state, member)
+	}
+	flags := s.parent.TraceFlags().WithSampled(decided.Decision == sdktrace.RecordAndSample)
+	return trace.NewSpanContext(trace.SpanContextConfig{TraceID: key.trace, SpanID: key.span, TraceFlags: flags, TraceState: state})
+}
+
+func (s *Span) announce(ctx context.Context) {
+	for _, listener := range *s.tracer.processor.listeners.Load() {
+		listener.OnStart(ctx, s)
+	}
 }

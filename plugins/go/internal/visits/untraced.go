@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
 
@@ -45,10 +44,11 @@ func (p *Processor) CheckCall(call *http.Request) {
 	}
 }
 
-// checkAdrift takes a traced call that has lost its context. Its receiver is in another trace than the request that it serves.
-func (p *Processor) checkAdrift(id trace.TraceID, carrier propagation.TextMapCarrier) {
+// checkOwners takes a traced call that has lost its context, or has that of work which is over. Its receiver is in
+// another trace than the request that it serves.
+func (p *Processor) checkOwners(owners []owner, id trace.TraceID, carrier propagation.TextMapCarrier) {
 	defer p.guard()
-	owners := slices.DeleteFunc(p.owners(), func(o owner) bool { return o.span.TraceID() == id })
+	owners = slices.DeleteFunc(owners, func(o owner) bool { return o.span.TraceID() == id })
 	if len(owners) == 0 || isExport(carrier) {
 		return
 	}
@@ -88,17 +88,17 @@ func (p *Processor) isQuerying(id trace.TraceID, target *url.URL) bool {
 func (p *Processor) leaveGap(o owner, parent string) {
 	// A proxy copies its own caller's header.
 	span, isCopy := o.span, false
-	if request := p.places.get(span).openRequest(); request != nil {
-		own := request.span
+	if entry := p.places.get(span).openEntry(); entry != nil {
+		own := entry.span
 		span, isCopy = own.SpanContext(), own.Parent().IsRemote() && trail.Names(parent, own.Parent().SpanID())
 	}
 	if parent != "" && !isCopy || o.hasGap != nil && o.hasGap.Swap(true) {
 		return
 	}
 	p.call(p.places.get(span), span, &Headers{})
-	p.warnOfClient.Do(func() {
-		otel.Handle(errors.New("a call lacks backtrail.Transport or its request's context, so it leaves a gap"))
-	})
+	if !p.hasWarnedOfClient.Swap(true) {
+		Warn(errors.New("a call lacks backtrail.Transport or its request's context, so it leaves a gap"))
+	}
 }
 
 // isAddressOf takes a host, with or without a port.

@@ -40,6 +40,8 @@ type visit struct {
 	source    *otlp.Source
 	outlet    agent.Outlet
 	processor *Processor
+	// isLate says that the visit is for work under a span that had ended.
+	isLate bool
 
 	mu                   sync.Mutex
 	open, calls, records uint32
