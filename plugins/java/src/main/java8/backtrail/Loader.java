@@ -9,8 +9,8 @@ import java.util.logging.Logger;
 /**
  * Loads the plug-in, or leaves the stock SDK as it is on a JVM that is too old.
  *
- * <p>This class alone is compiled for Java 8. A provider that cannot be loaded stops the whole Java agent, and then
- * nothing tells Backtrail that the process exists.
+ * <p>This class is compiled for Java 8. A provider that cannot be loaded stops the whole Java agent, and then nothing
+ * tells Backtrail that the process exists.
  */
 public final class Loader implements AutoConfigurationCustomizerProvider, AutoConfigureListener {
     private AutoConfiguration plugin;

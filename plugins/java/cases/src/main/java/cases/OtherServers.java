@@ -6,6 +6,7 @@ import com.linecorp.armeria.common.HttpResponseWriter;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.opentelemetry.api.GlobalOpenTelemetry;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.context.Context;
 import io.undertow.Undertow;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
@@ -78,6 +80,10 @@ public class OtherServers {
             case "owe" ->
                 response.header("content-length", "2").sendString(Flux.just(".").concatWith(Flux.never()));
             case "stop" -> NETTYS_LOOPS.disposeLater(Duration.ZERO, Duration.ZERO);
+            case "inject" -> {
+                inject(response::header);
+                yield response.send();
+            }
             case "copy" -> response.header(TRAIL, "copied").send();
             default -> response.send();
         };
@@ -110,6 +116,8 @@ public class OtherServers {
                     LockSupport.parkNanos(10_000_000);
                 }
             }
+            case "/inject" ->
+                inject((name, value) -> exchange.getResponseHeaders().put(new HttpString(name), value));
             case "/evict" -> SUBSCRIBER.join().close();
             case "/stop" -> exchange.getConnection().getWorker().shutdown();
             case "/drop" -> exchange.getConnection().close();
@@ -169,6 +177,7 @@ public class OtherServers {
                         return true;
                     }
                     case "/stop" -> new Thread(() -> LifeCycle.stop(server)).start();
+                    case "/inject" -> inject(response.getHeaders()::put);
                     case "/upload" -> Content.Source.asString(request);
                     default -> response.getHeaders().put(TRAIL, "copied");
                 }
@@ -214,6 +223,7 @@ public class OtherServers {
                         request.getInputStream().readAllBytes();
                         response.setStatus(500);
                     }
+                    case "/inject" -> inject(response::setHeader);
                     case "/refuse" -> response.setStatus(413);
                     case "/outlast" -> outlast();
                     case "/stop" -> new Thread(server::shutdownNow).start();
@@ -255,6 +265,10 @@ public class OtherServers {
             return response;
         }
         ResponseHeadersBuilder headers = ResponseHeaders.builder(200).add(TRAIL, "copied");
+        if (path.equals("/inject")) {
+            inject(headers::add);
+            return HttpResponse.of(headers.build());
+        }
         response.write(
                 (path.equals("/stream") ? headers : headers.contentLength(path.equals("/copy") ? 1 : 2)).build());
         response.write(HttpData.ofUtf8("."));
@@ -262,6 +276,12 @@ public class OtherServers {
             response.close();
         }
         return response;
+    }
+
+    static void inject(BiConsumer<String, String> setHeader) {
+        GlobalOpenTelemetry.getPropagators()
+                .getTextMapPropagator()
+                .inject(Context.current(), setHeader, BiConsumer::accept);
     }
 
     /** A stopping server interrupts its threads once it has closed their connections. */

@@ -64,6 +64,10 @@ final class Plans {
             }
             case "grpc" -> rpc.call(split(rest)[0], split(rest)[1]);
             case "publish" -> publish();
+            case "end" -> {
+                Span.current().end();
+                yield run(rest);
+            }
             case "shutdown" -> {
                 ((OpenTelemetrySdk) telemetry).close();
                 yield run(rest);

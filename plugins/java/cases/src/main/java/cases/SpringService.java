@@ -59,6 +59,18 @@ public class SpringService {
         plans.released.acquireUninterruptibly();
     }
 
+    @GetMapping("/inject")
+    void inject(HttpServletResponse response) {
+        OtherServers.inject(response::setHeader);
+    }
+
+    @GetMapping("/no-content")
+    void outlastNoContent(HttpServletResponse response) throws IOException, InterruptedException {
+        response.setStatus(204);
+        response.flushBuffer();
+        Thread.sleep(500);
+    }
+
     @GetMapping("/drain/{*plan}")
     ResponseEntity<String> drain(@PathVariable("plan") String plan) throws InterruptedException {
         System.out.println("draining");

@@ -1,5 +1,6 @@
 package backtrail.internal;
 
+import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
@@ -39,13 +40,17 @@ final class Failure {
     private Failure() {}
 
     static boolean hasFailed(SpanData span) {
-        Map<String, String> words = new HashMap<>();
-        span.getAttributes()
-                .forEach(
-                        (key, value) -> words.put(key.getKey(), value.toString().toLowerCase(Locale.ROOT)));
         boolean hasException =
                 span.getEvents().stream().anyMatch(event -> event.getName().equals("exception"));
-        return hasFailed(words, span.getStatus().getStatusCode(), hasException && isRequest(span));
+        return hasFailed(
+                words(span.getAttributes()), span.getStatus().getStatusCode(), hasException && isRequest(span));
+    }
+
+    static Map<String, String> words(Attributes attributes) {
+        Map<String, String> words = new HashMap<>();
+        attributes.forEach(
+                (key, value) -> words.put(key.getKey(), value.toString().toLowerCase(Locale.ROOT)));
+        return words;
     }
 
     /** The words are the span's attributes, as text in lower case. Only a request's exception counts. */

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 public final class Outcomes {
     private static final AttributeKey<String> ERROR_TYPE = AttributeKey.stringKey("error.type");
     private static final AttributeKey<Long> STATUS = AttributeKey.longKey("http.response.status_code");
+    static final Broken ANSWERED_ERROR = new Broken("ServerError", "the server answered with an error");
     private static final Broken SHORT = new Broken("ShortResponse", "the response ended before its Content-Length");
     private static final Broken BROKEN_OFF = new Broken("BrokenResponse", "the server broke the response off");
     private static final AttributeKey<String> ENDED_BY = AttributeKey.stringKey("backtrail.ended_by");
@@ -117,6 +118,7 @@ public final class Outcomes {
         Place request = Processor.requestIn(context);
         if (request != null && request.response != null && request.liveSpan() instanceof Span span) {
             request.response.status().ifPresent(status -> span.setAttribute(STATUS, status));
+            request.hasOutcome = true;
             span.end();
         }
     }

@@ -40,6 +40,8 @@ final class Place {
     volatile Outcomes.Broken failureIfLeft;
 
     volatile boolean hasChildren;
+    /** Whether its instrumentation, or a hook in its place, is what ends the span. */
+    volatile boolean hasOutcome;
 
     // The visit's lock guards these. The awaited call is the span's last, until that is answered.
     int awaited;

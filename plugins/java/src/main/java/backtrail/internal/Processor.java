@@ -13,6 +13,7 @@ import io.opentelemetry.sdk.trace.ReadWriteSpan;
 import io.opentelemetry.sdk.trace.ReadableSpan;
 import io.opentelemetry.sdk.trace.SdkTracerProviderBuilder;
 import io.opentelemetry.sdk.trace.SpanProcessor;
+import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.samplers.Sampler;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -262,6 +263,13 @@ public final class Processor implements SpanProcessor {
         (visit.enter() ? visit : lateVisit(span, own, clock.now(), "")).call(span.getSpanId(), false, "");
     }
 
+    /** Records a span of the plug-in's own under a span that has been recorded. */
+    void recordSequel(Visit.Role role, SpanData sequel) {
+        Source source = sourceOf(sequel.getInstrumentationScopeInfo());
+        lateVisit(sequel.getParentSpanContext(), source, clock.now(), sequel.getName())
+                .endSpan(role, source, sequel, hidden);
+    }
+
     /** Begins a visit for work under a span that has ended. Its parent is the visit that the work came from. */
     private Visit lateVisit(SpanContext span, Source source, long startNs, String operation) {
         Origin origin = Origin.of(span);
@@ -315,6 +323,9 @@ public final class Processor implements SpanProcessor {
             caller.dialled = dialled;
             caller.awaited =
                     caller.visit.call(span.getSpanId(), open != null && open.getKind() == SpanKind.PRODUCER, dialled);
+            if (open != null && open.getKind() != SpanKind.CLIENT && open.getKind() != SpanKind.PRODUCER) {
+                caller.visit.noteLooseCall(span.getSpanId(), caller.awaited);
+            }
             return caller.awaited;
         }
     }
@@ -331,6 +342,7 @@ public final class Processor implements SpanProcessor {
             try {
                 // A hook that is asked here may still fail the request.
                 judged = Outcomes.judge(ended, span.toSpanData());
+                Sequels.noteRecord(ended, span, judged);
             } finally {
                 places.remove(id);
             }

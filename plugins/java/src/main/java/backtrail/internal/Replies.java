@@ -6,6 +6,8 @@ import io.opentelemetry.context.Context;
 import io.opentelemetry.sdk.trace.ReadableSpan;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Responses' trails, out and in, for the hooks. They do nothing until the plug-in is installed, and never throw. */
 public final class Replies {
@@ -46,6 +48,23 @@ public final class Replies {
         if (request != null && request.response != null) {
             request.response.replaceTrail(trailOf(request, context));
         }
+    }
+
+    /** Whether the request has made an inject that may have been into its own response. */
+    public static boolean mayHaveInjected(Context context) {
+        Place request = Processor.requestIn(context);
+        return request != null && request.visit.hasLooseCalls();
+    }
+
+    /** Returns a response's tracestate without any trail, with which a client could pass for a service of the fleet. */
+    public static String takeBack(Context context, String tracestate) {
+        Place request = Processor.requestIn(context);
+        if (request != null) {
+            request.visit.takeBack(tracestate);
+        }
+        return Stream.of(tracestate.split(","))
+                .filter(member -> !member.trim().startsWith(Headers.MEMBER + "="))
+                .collect(Collectors.joining(","));
     }
 
     private static String trailOf(Place request, Context context) {

@@ -33,6 +33,7 @@ public final class TrailPropagator implements TextMapPropagator {
     private static final Map<String, Object> HOOKS = Map.ofEntries(
             Map.entry("respond", (BiFunction<Context, Boolean, String>) Replies::respond),
             Map.entry("restore", (Consumer<Context>) Replies::restore),
+            Map.entry("takeBack", (BiFunction<Context, String, String>) Replies::takeBack),
             Map.entry("replied", (BiConsumer<Context, String>) Replies::repliedToClient),
             Map.entry("fail", (BiConsumer<Context, String>) Outcomes::fail),
             Map.entry("timedOut", (Consumer<Context>) Outcomes::timedOut),

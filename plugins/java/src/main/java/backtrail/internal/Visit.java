@@ -12,6 +12,8 @@ import java.util.Set;
  * <p>Its beginning and each call are written before the application goes on. A reply waits for the next line.
  */
 final class Visit {
+    private static final int MOST_LOOSE_CALLS = 16;
+
     final Origin origin;
     final Id id;
 
@@ -21,6 +23,9 @@ final class Visit {
     private final StringBuilder pending = new StringBuilder(160);
 
     private final List<String> served = new ArrayList<>();
+    /** Its last few calls that came from no client's or producer's span. */
+    private final List<LooseCall> loose = new ArrayList<>();
+
     private int open = 1;
     private int calls;
     private int records;
@@ -35,6 +40,8 @@ final class Visit {
 
         private final String word = name().toLowerCase(Locale.ROOT);
     }
+
+    private record LooseCall(String trailHead, int number) {}
 
     Visit(Id id, Origin origin, Source source, Outlet outlet) {
         this.id = id;
@@ -88,6 +95,26 @@ final class Visit {
                 .append(Integer.toUnsignedLong(call));
         pending.append(' ').append(back.text()).append('\n');
         back.addTo(served, own);
+    }
+
+    synchronized void noteLooseCall(String spanId, int number) {
+        if (loose.size() == MOST_LOOSE_CALLS) {
+            loose.remove(0);
+        }
+        loose.add(new LooseCall(Headers.MEMBER + "=1" + spanId + Integer.toHexString(number) + ".", number));
+    }
+
+    synchronized boolean hasLooseCalls() {
+        return !loose.isEmpty();
+    }
+
+    /** Answers the call whose trail a hook has found in the response's own tracestate, since it has no receiver. */
+    synchronized void takeBack(String tracestate) {
+        for (LooseCall call : List.copyOf(loose)) {
+            if (open > 0 && tracestate.contains(call.trailHead()) && loose.remove(call)) {
+                addReply(call.number(), Back.NONE, "", "");
+            }
+        }
     }
 
     /** Leaves the visit short, which gives its trace a gap and puts no other trace in doubt. */

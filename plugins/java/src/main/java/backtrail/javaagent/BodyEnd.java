@@ -63,7 +63,8 @@ record BodyEnd(Object response) {
         long declared = (Long) call(response, "getContentLengthLong");
         boolean isWhole = (Boolean) call(response, "isCommitted")
                 && call(response, "getErrorException") == null
-                && (declared >= 0 && (Long) call(response, "getContentWritten") >= declared
+                && (!hasBodyInTomcat()
+                        || declared >= 0 && (Long) call(response, "getContentWritten") >= declared
                         || (Boolean) call(servletResponse(), "isClosed"));
         // Tomcat resets the streams of any HTTP/2 connection that ends, as if their client had.
         return isWhole ? Ending.WHOLE : isStopped || hasLostHttp2(processor) ? Ending.UNKNOWN : Ending.CLIENT;
@@ -105,11 +106,15 @@ record BodyEnd(Object response) {
             }
         }
         Object request = call(response, "getRequest");
-        int status = (Integer) call(response, "getStatus");
         boolean hasClientLeft = call(response, "getErrorException") != null;
-        return Bodies.isOwed(call(request, "method").toString(), status)
+        return hasBodyInTomcat()
                 && !hasClientLeft
                 && call(request, "getAttribute", "org.apache.tomcat.sendfile.filename") == null;
+    }
+
+    private boolean hasBodyInTomcat() throws ReflectiveOperationException {
+        return Bodies.isOwed(
+                call(call(response, "getRequest"), "method").toString(), (Integer) call(response, "getStatus"));
     }
 
     /**

@@ -22,6 +22,7 @@ public final class Hooks {
 
     public static final BiFunction<Context, Boolean, String> RESPOND = named("respond", (request, isSent) -> "");
     public static final Consumer<Context> RESTORE = named("restore", request -> {});
+    public static final BiFunction<Context, String, String> TAKE_BACK = named("takeBack", (request, state) -> state);
     public static final BiConsumer<Context, String> REPLIED = named("replied", (call, trail) -> {});
     public static final BiConsumer<Context, String> FAIL = named("fail", (request, message) -> {});
     public static final Consumer<Context> TIMED_OUT = named("timedOut", request -> {});

@@ -13,7 +13,7 @@ public final class ResponseTrails implements HttpServerResponseCustomizer {
         if (request == null) {
             return;
         }
-        ServerResponse<R> seen = new ServerResponse<>(response, mutator);
+        ServerResponse<R> seen = new ServerResponse<>(request, response, mutator);
         seen.start(Replies.prepare(request, seen));
     }
 }

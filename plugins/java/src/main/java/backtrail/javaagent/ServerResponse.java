@@ -4,10 +4,12 @@ import static backtrail.javaagent.Reflection.call;
 
 import backtrail.internal.Replies;
 import backtrail.internal.Response;
+import io.opentelemetry.context.Context;
 import io.opentelemetry.javaagent.bootstrap.http.HttpServerResponseMutator;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -26,12 +28,16 @@ final class ServerResponse<R> implements Response {
         }
     };
 
+    private static final String STATE = "tracestate";
+
+    private final Context request;
     private final R response;
     private final String type;
     private final HttpServerResponseMutator<R> mutator;
     private volatile boolean isHeaderFixed;
 
-    ServerResponse(R response, HttpServerResponseMutator<R> mutator) {
+    ServerResponse(Context request, R response, HttpServerResponseMutator<R> mutator) {
+        this.request = request;
         this.response = response;
         this.type = response.getClass().getName();
         this.mutator = mutator;
@@ -67,36 +73,64 @@ final class ServerResponse<R> implements Response {
         }
         isHeaderFixed = true;
         try {
-            removeTrail();
+            remove(Replies.HEADER);
         } catch (ReflectiveOperationException readOnly) {
             Logger.getLogger("backtrail").log(Level.FINE, "cannot change a response's headers", readOnly);
             return;
         }
         addTrail(own);
+        if (Replies.mayHaveInjected(request)) {
+            takeBackCall();
+        }
     }
 
-    private void removeTrail() throws ReflectiveOperationException {
-        if (response instanceof Map<?, ?> jdkHeaders) {
-            jdkHeaders.remove(Replies.HEADER);
-        } else if (type.startsWith(ARMERIA)) {
-            Reflection.method(response, "remove", CharSequence.class).invoke(response, Replies.HEADER);
-        } else if (type.startsWith(GRIZZLY)) {
-            call(call(response, "getHeaders"), "removeHeader", Replies.HEADER);
-        } else if (isHelidon()) {
-            Method name = Class.forName(
-                            "io.helidon.http.HeaderNames",
-                            true,
-                            response.getClass().getClassLoader())
-                    .getMethod("create", String.class);
-            Object headers = call(response, "headers");
-            Reflection.method(headers, "remove", name.getReturnType())
-                    .invoke(headers, name.invoke(null, Replies.HEADER));
-        } else {
-            String getter = isUndertow()
-                    ? "getResponseHeaders"
-                    : COMES_LAST.get(response.getClass()) ? "headers" : "getHeaders";
-            call(call(response, getter), "remove", Replies.HEADER);
+    private void takeBackCall() {
+        try {
+            if (header(STATE) instanceof String tracestate) {
+                remove(STATE);
+                Optional.of(Replies.takeBack(request, tracestate))
+                        .filter(others -> !others.isEmpty())
+                        .ifPresent(others -> mutator.appendHeader(response, STATE, others));
+            }
+        } catch (ReflectiveOperationException other) {
+            Logger.getLogger("backtrail").log(Level.FINE, "cannot read a response's headers", other);
         }
+    }
+
+    private Object header(String name) throws ReflectiveOperationException {
+        if (response instanceof Map<?, ?>) {
+            return call(response, "getFirst", name);
+        } else if (type.startsWith(ARMERIA)) {
+            return Reflection.method(response, "get", CharSequence.class).invoke(response, name);
+        } else if (isHelidon()) {
+            return ((Optional<?>) callInHelidon("first", name)).orElse(null);
+        }
+        return call(headers(), type.startsWith(GRIZZLY) ? "getHeader" : isUndertow() ? "getFirst" : "get", name);
+    }
+
+    private void remove(String name) throws ReflectiveOperationException {
+        if (response instanceof Map<?, ?> jdkHeaders) {
+            jdkHeaders.remove(name);
+        } else if (type.startsWith(ARMERIA)) {
+            Reflection.method(response, "remove", CharSequence.class).invoke(response, name);
+        } else if (isHelidon()) {
+            callInHelidon("remove", name);
+        } else {
+            call(headers(), type.startsWith(GRIZZLY) ? "removeHeader" : "remove", name);
+        }
+    }
+
+    private Object headers() throws ReflectiveOperationException {
+        boolean isNetty = COMES_LAST.get(response.getClass()) && !type.startsWith(GRIZZLY);
+        return call(response, isUndertow() ? "getResponseHeaders" : isNetty ? "headers" : "getHeaders");
+    }
+
+    private Object callInHelidon(String method, String header) throws ReflectiveOperationException {
+        Method name = Class.forName(
+                        "io.helidon.http.HeaderNames", true, response.getClass().getClassLoader())
+                .getMethod("create", String.class);
+        Object headers = call(response, "headers");
+        return Reflection.method(headers, method, name.getReturnType()).invoke(headers, name.invoke(null, header));
     }
 
     @Override

@@ -47,6 +47,10 @@ public final class ServletModule extends InstrumentationModule {
                         namedOneOf("setHeader", "addHeader").and(takesArguments(String.class, String.class)),
                         "ServletModule$HeaderAdvice"),
                 Hook.onInterface(
+                        api + "http.HttpServletResponse",
+                        namedOneOf("setHeader", "addHeader").and(takesArguments(String.class, String.class)),
+                        "ServletModule$StateAdvice"),
+                Hook.onInterface(
                         api + "AsyncContext",
                         named("addListener").and(takesArgument(0, named(api + "AsyncListener"))),
                         "ServletModule$ListenerAdvice"));
@@ -85,6 +89,19 @@ public final class ServletModule extends InstrumentationModule {
                 @Advice.AssignReturned.ToArguments.ToArgument(value = 0, typing = Assigner.Typing.DYNAMIC))
         public static Object onEnter(@Advice.Argument(0) Object listener) {
             return PatientListener.around(listener);
+        }
+    }
+
+    /** Runs for each header, since a filter may inject into its response. */
+    public static final class StateAdvice {
+        private StateAdvice() {}
+
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(1))
+        public static String onEnter(@Advice.Argument(0) String name, @Advice.Argument(1) String value) {
+            return value != null && "tracestate".equalsIgnoreCase(name)
+                    ? Hooks.TAKE_BACK.apply(Context.current(), value)
+                    : value;
         }
     }
 
