@@ -30,6 +30,7 @@ const steps = {
     console.log("hanging");
     return released();
   },
+  end: (plan) => (trace.getActiveSpan().end(), steps[plan]()),
   release: () => waiting.shift()(),
   call,
   retry: (target) => call(target).then(() => call(target)),
@@ -57,6 +58,11 @@ const steps = {
 
 const writers = {
   stream: (response) => response.write(".", () => released().then(() => response.end())),
+  inject(response) {
+    const headers = {};
+    propagation.inject(context.active(), headers);
+    response.writeHead(200, headers).end();
+  },
   short: (response) => response.writeHead(200, { "content-length": 2 }).end("."),
   break: (response) => response.write(".", () => response.destroy(new Error("out of parcels"))),
   stall: (response) => response.writeHead(200),
@@ -79,6 +85,8 @@ const [rpcServer, same] = [new grpc.Server(), (bytes) => bytes];
 const rpcSteps = {
   ok: (answer) => answer(null, Buffer.alloc(0)),
   fail: (answer) => answer({ code: grpc.status.UNAVAILABLE, message: "out of parcels" }),
+  "end/ok": (answer) => (trace.getActiveSpan().end(), rpcSteps.ok(answer)),
+  "end/fail": (answer) => (trace.getActiveSpan().end(), rpcSteps.fail(answer)),
   silent: (answer) => answer(null),
   panic: steps.panic,
   hang: steps.hang,

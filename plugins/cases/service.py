@@ -22,6 +22,9 @@ def run(plan: str) -> tuple[str, int]:
     match step:
         case "missing":
             return "", 404
+        case "end":
+            trace.get_current_span().end()
+            return run(rest)
         case "panic":
             raise RuntimeError("out of parcels")
         case "hang":
@@ -49,6 +52,12 @@ def run(plan: str) -> tuple[str, int]:
 def stream() -> Iterator[str]:
     yield "."
     released.acquire()
+
+
+@app.get("/inject")
+def inject() -> Response:
+    propagate.inject((response := Response()).headers)
+    return response
 
 
 @app.get("/short")

@@ -16,6 +16,8 @@ GO, SPRING = {"go", "go_otelhttp"}, {"java"}
 JAVA = SPRING | {"java_sdk"}
 # The Java service with its own SDK also makes its own HTTP spans, so no hook sees its responses.
 HOOKED = COMMANDS.keys() - {"java_sdk"}
+# A Rust handler cannot end its request's span.
+CAN_END = COMMANDS.keys() - {"rust"}
 MAKES = "netty", "undertow", "jetty", "grizzly"
 # In the other services, a hung handler keeps its span open.
 SEE_LEAVING = {"node", "rust"}
@@ -90,6 +92,11 @@ WAYS = {
     "200": Way(Fetch, "ok", SERVED),
     "404": Way(Fetch, "missing", SERVED),
     "500": Way(Fetch, "fail", FAILED),
+    "200 after the span's end": Way(Fetch, "end/ok", SERVED, HOOKED & CAN_END),
+    "500 after the span's end": Way(Fetch, "end/fail", FAILED, HOOKED & CAN_END),
+    "panic after the span's end": Way(Fetch, "end/panic", FAILED, HOOKED & CAN_END),
+    "HEAD over HTTP2": Way(partial(Curl, "--head --http2-prior-knowledge"), "page", SERVED, GO),
+    "204 over HTTP2": Way(HTTP2, "no-content", SERVED, SPRING),
     "panic": Way(Fetch, "panic", FAILED),
     "panic in the body": Way(Fetch, "break", FAILED, HOOKED),
     "body shorter than its length": Way(Fetch, "short", FAILED, HOOKED),
@@ -107,6 +114,8 @@ WAYS = {
     "hang after the status": Way(Listen, "stall", WAITING, HOOKED - {"rust"}),
     "gRPC OK": Way(Rpc, "Run/ok", SERVED),
     "gRPC error": Way(Rpc, "Run/fail", FAILED),
+    "gRPC OK after the span's end": Way(Rpc, "Run/end/ok", SERVED, CAN_END),
+    "gRPC error after the span's end": Way(Rpc, "Run/end/fail", FAILED, CAN_END),
     "gRPC unknown method": Way(Rpc, "Unknown", FAILED),
     # In Go this kills the server, as test_faults.py shows.
     "gRPC panic": Way(Rpc, "Run/panic", FAILED, COMMANDS.keys() - GO),

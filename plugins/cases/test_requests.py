@@ -6,7 +6,7 @@ from contextlib import closing
 import grpc
 import pytest
 from clients import Curl, Leave, Listen, Outcome, target
-from conftest import NO_WAIT
+from conftest import NO_WAIT, each
 from fleet import ROOT, Fleet, Request, get, wait_for
 from services import COMMANDS, Service
 
@@ -74,6 +74,25 @@ def test_another_traces_trail_is_answered_without_hosts(service, peer, outside):
     parent, state = get(f"{peer}/call/{outside}/api").body.split()
     stray = get(f"{service}/ok", tracestate=state)
     assert stray.headers["backtrail-trail"] == f"1AAAAAAAAAAAA{parent[44:52]}.{stray.trace_id}"
+
+
+def assert_inject_is_harmless(fleet, address):
+    request = get(address, tracestate="rojo=1")
+    assert (request.headers["traceparent"][3:35], request.headers["tracestate"]) == (request.trace_id, "rojo=1")
+    fleet.flag(request)
+    assert fleet.first(request).is_complete
+
+
+# The Rust SDK has no propagator, and no hook sees the responses of the Java service with its own SDK.
+@pytest.mark.parametrize("language", each("go", "go_otelhttp", "java", "node", "python"))
+def test_an_inject_into_a_response_gives_no_trail_away_and_leaves_no_gap(fleet, running, language):
+    assert_inject_is_harmless(fleet, f"{running(language)}/inject")
+
+
+@pytest.mark.xdist_group("java")
+@pytest.mark.parametrize("make", ["netty", "undertow", "jetty", "armeria", "grizzly"])
+def test_neither_does_one_in_another_java_server(fleet, running, make):
+    assert_inject_is_harmless(fleet, target(running("java"), f"{make}:inject"))
 
 
 @pytest.mark.xdist_group("java")

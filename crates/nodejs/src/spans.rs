@@ -240,6 +240,11 @@ fn replied(slot: u32, trail: String, is_proxied: bool) {
 }
 
 #[napi(catch_unwind)]
+fn take_back(slot: u32, tracestate: String) {
+    with_spans(|spans| spans.place(slot)?.visit().map(|visit| visit.take_back(&tracestate)));
+}
+
+#[napi(catch_unwind)]
 fn reply_trail(slot: u32, address: String) -> Option<String> {
     with_spans(|spans| spans.place(slot)?.visit()?.reply_trail_from(&address))
 }

@@ -12,6 +12,9 @@ use backtrail_sdk::{Attributes, Kind, Route, Value};
 use crate::visit::{FindOutlet, Visit, Work};
 use crate::{Origin, lock};
 
+/// How many calls a visit keeps for [`Visit::take_back`].
+const MOST_LOOSE_CALLS: usize = 16;
+
 /// The roles of plugins/README.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Role {
@@ -220,6 +223,10 @@ impl Place {
             visit.write(true, |visit| visit.call(self.ids.span, &dialled, is_message, inbound))?;
         if kind == Some(Kind::Client) && is_same {
             self.marks().call = Some((number, dialled));
+        } else if !is_message && is_same {
+            let mut loose = lock(&visit.loose_calls);
+            loose.truncate(MOST_LOOSE_CALLS - 1);
+            loose.insert(0, (self.ids.span, number));
         }
         Some(tracestate)
     }

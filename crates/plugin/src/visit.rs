@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 use backtrail_model::ending::{ABORTED_RULE, ENDED_BY_KEY, EndedBy};
 use backtrail_model::record::{SPAN_ID_STEP, STALLED_KEY, WITHHELD_KEY, flag};
 use backtrail_model::{Class, TraceId};
-use backtrail_sdk::Value;
 use backtrail_sdk::manual::{Beginning, Cause, Finished, OpenVisit, Passed, Status, with_reserve};
+use backtrail_sdk::{Route, Value};
 
 use crate::{Origin, Outlet, Role, has_failed, lock, unix_ns};
 
@@ -31,6 +31,8 @@ pub struct Visit {
     /// Its server holds the response's head back, so a span with the status does not show a stream.
     pub is_withheld: AtomicBool,
     span_ids: AtomicU32,
+    /// The span and number of its last few calls that came from no client's or producer's span.
+    pub(crate) loose_calls: Mutex<Vec<(u64, u32)>>,
     state: Mutex<State>,
 }
 
@@ -79,6 +81,7 @@ impl Visit {
             is_stray: visit.is_stray(),
             is_withheld: false.into(),
             span_ids: AtomicU32::new(1),
+            loose_calls: Mutex::default(),
             state: Mutex::new(State::Open { visit, holders: 1 }),
         });
         lock(&outlet.open).insert((trace, parent, visit.id), Arc::downgrade(&visit));
@@ -105,6 +108,7 @@ impl Visit {
             is_stray: false,
             is_withheld: false.into(),
             span_ids: AtomicU32::new(1),
+            loose_calls: Mutex::default(),
             state: Mutex::new(State::Ended { reply_trail: None }),
         })
     }
@@ -141,6 +145,16 @@ impl Visit {
     pub fn reply_trail_from(&self, address: &str) -> Option<String> {
         let trail = self.reply_trail()?;
         Some(if self.is_stray || address.is_empty() { trail } else { [&trail, ".", address].concat() })
+    }
+
+    /// Answers the call whose trail a hook has found in the response's own `tracestate`, since it has no receiver.
+    pub fn take_back(&self, tracestate: &str) {
+        let is_named =
+            |&mut (span, number): &mut (u64, u32)| tracestate.contains(&format!("bt=1{span:016x}{number:x}."));
+        let named: Vec<_> = lock(&self.loose_calls).extract_if(.., is_named).collect();
+        for (span, number) in named {
+            self.write(false, |visit| visit.reply(span, number, "", Route::Unknown));
+        }
     }
 
     /// IDs that are a few steps from their visit's take one byte in the agent's pool.

@@ -8,12 +8,13 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
+use crate::_native::number;
 use crate::api::{Api, Current};
 use crate::content::Content;
 use crate::exit::ExitGuard;
 use crate::outlet::Outlet;
 use crate::place::{Inherited, Place};
-use crate::tracer::ids_of;
+use crate::tracer::{ids_of, open_boundary};
 
 #[pyclass(frozen)]
 pub struct Hub {
@@ -94,6 +95,14 @@ impl Hub {
         Ok(self.has_listeners.get_or_ask(all, ask)?.unwrap_or(true))
     }
 
+    /// Tells the processor of a span or a call that lies in no request's span, while a server is taking a request.
+    pub fn note_stray(&self, py: Python<'_>, place: &backtrail_plugin::Place, is_call: bool) -> PyResult<()> {
+        if !place.is_in_request() && open_boundary(py)?.is_some() {
+            self.processor.call_method1(py, intern!(py, "note_stray"), (number(place.ids.trace), is_call))?;
+        }
+        Ok(())
+    }
+
     /// Call it once the span of `place` has been recorded.
     pub fn recorded(&self, py: Python<'_>, place: &Bound<'_, Place>) -> PyResult<()> {
         if place.get().inner.is_request() && self.requests.bind(py).contains(place)? {
@@ -153,6 +162,7 @@ impl Hub {
             _ => return Ok(None),
         };
         let place = place.get();
+        self.note_stray(py, &place.inner, true)?;
         let call = |caller: Option<backtrail_plugin::Caller<'_>>| {
             self.with_outlet(py, |outlet| place.inner.call(caller, place.tracestate(), outlet))
         };

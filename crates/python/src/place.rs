@@ -163,6 +163,10 @@ impl Place {
         self.inner.replied(&trail.to_string_lossy(), is_proxied);
     }
 
+    fn take_back(&self, tracestate: &Bound<'_, PyString>) {
+        self.inner.visit().inspect(|visit| visit.take_back(&tracestate.to_string_lossy()));
+    }
+
     fn hold(&self) {
         self.may_stream.store(true, Ordering::Relaxed);
     }

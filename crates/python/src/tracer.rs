@@ -265,8 +265,10 @@ impl Tracer {
         let inner = &place.get().inner;
         if inner.is_request() {
             Api::get(py)?.set_last_request.call1(py, (span,))?;
-            claim_boundary(span)?;
+            claim_boundary(span, hub)?;
             hub.requests.bind(py).set_item(place, PyWeakrefReference::new(span)?)?;
+        } else if !inner.is_child {
+            hub.note_stray(py, inner, false)?;
         }
         if has_listeners {
             let dispatcher = self.stock.bind(py).getattr(intern!(py, "span_processor"))?;
@@ -411,12 +413,20 @@ impl Tracer {
 }
 
 /// Gives the span to the request that its server has taken, unless that has one. The boundary then adds none.
-fn claim_boundary(span: &Bound<'_, Span>) -> PyResult<()> {
-    let py = span.py();
-    let (request, inner) = (Api::get(py)?.get_boundary.bind(py).call0()?, intern!(py, "inner"));
-    if !request.is_none() && request.getattr(intern!(py, "is_open"))?.is_truthy()? && request.getattr(inner)?.is_none()
-    {
+fn claim_boundary(span: &Bound<'_, Span>, hub: &Hub) -> PyResult<()> {
+    let (py, inner) = (span.py(), intern!(span.py(), "inner"));
+    let Some(request) = open_boundary(py)? else { return Ok(()) };
+    if request.getattr(inner)?.is_none() {
         request.setattr(inner, span)?;
+        if request.getattr(intern!(py, "called"))?.is_truthy()? {
+            hub.processor.call_method1(py, intern!(py, "note_missing"), (span, request.getattr("called")?))?;
+        }
     }
     Ok(())
+}
+
+/// The open request that the server of this thread or task has taken.
+pub fn open_boundary(py: Python<'_>) -> PyResult<Option<Object<'_>>> {
+    let request = Api::get(py)?.get_boundary.bind(py).call0()?;
+    Ok((!request.is_none() && request.getattr(intern!(py, "is_open"))?.is_truthy()?).then_some(request))
 }

@@ -27,6 +27,8 @@ const STRAY_REPLY = /^1A{12}/;
 const CODE_KEY = "rpc.grpc.status_code";
 /** @type {WeakSet<object>} The spans of calls whose client left before their first message. */
 const leftUnanswered = new WeakSet();
+/** @type {WeakSet<object>} The spans that were open when their handlers gave an error. */
+const erred = new WeakSet();
 /** @type {WeakMap<object, Promise<boolean>>} The spans of calls that were aborted, and whether a reset followed. */
 const abortedCalls = new WeakMap();
 /** @type {WeakMap<object, Set<() => void>>} What to tell each open call of a connection, if the server cuts that off. */
@@ -154,7 +156,7 @@ function watchCall(span, call, answer, { onLateFailure }) {
     if (!span.isRecording()) return onLateFailure(Object(span), code, type, isEntry);
     span.setAttributes({ [CODE_KEY]: code, "error.type": type }).setStatus({ code: SpanStatusCode.ERROR }).end();
   };
-  let isLeft = false;
+  let [isLeft, hasAnswered] = [false, false];
   /** @type {(leftMs: number) => void} */
   const leave = (leftMs) => {
     if (!span.isRecording()) return;
@@ -162,11 +164,12 @@ function watchCall(span, call, answer, { onLateFailure }) {
     if (!response?.headersSent) leftUnanswered.add(span);
     span.setAttribute(CODE_KEY, CANCELLED).end(new Date(leftMs));
   };
-  // The stock instrumentation records a handler's error itself, unless the span was ended here.
+  // The stock instrumentation records a handler's error itself, unless the span was ended here or by the handler.
   /** @type {(error: unknown) => void} */
   const noteError = (error) => {
     const { code } = Object(error);
-    if (isLeft && !mayFollowLeaving(error)) fail(error, Number.isInteger(code) ? code : UNKNOWN);
+    if (span.isRecording()) erred.add(span);
+    else if ((isLeft || !(hasAnswered || call.writableEnded)) && !mayFollowLeaving(error)) fail(error, Number.isInteger(code) ? code : UNKNOWN);
   };
   // A `for await` aborts a two-way call at the end of its requests. That fails a client which still waits.
   /** @type {(error: unknown) => void} */
@@ -187,6 +190,7 @@ function watchCall(span, call, answer, { onLateFailure }) {
   /** @type {Answer} */
   const watchedAnswer = (error, ...rest) => {
     if (error) noteError(error);
+    hasAnswered = true;
     return answer?.(error, ...rest);
   };
   return [answer && watchedAnswer, fail];
@@ -275,4 +279,4 @@ function watchGrpcHandlers(hooks) {
   });
 }
 
-module.exports = { abortedCalls, isStockServerSpan, leftUnanswered, watchGrpcHandlers };
+module.exports = { abortedCalls, erred, isStockServerSpan, leftUnanswered, watchGrpcHandlers };

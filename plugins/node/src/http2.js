@@ -118,6 +118,12 @@ class StreamResponse extends EventEmitter {
     return Number(this.#stream.sentHeaders?.[":status"] ?? 200);
   }
 
+  /** The outcome of a gRPC call, whose HTTP status is 200 even if it has failed. */
+  get grpcCode() {
+    const fields = Object.entries({ ...this.#stream.sentHeaders, ...this.#stream.sentTrailers });
+    return Number(fields.findLast(([name]) => name.toLowerCase() === "grpc-status")?.[1] ?? 0);
+  }
+
   /** Its `Content-Length`, if that many bytes must be written to it. */
   get promised() {
     const head = Object.entries(this.#stream.sentHeaders ?? {});

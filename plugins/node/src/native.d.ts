@@ -53,6 +53,8 @@ export function handTo(slot: number, spanId: string): void;
 /** Records a call, and returns its `tracestate`. */
 export function call(numbers: Float64Array, texts: string): string | null;
 export function replied(slot: number, trail: string, isProxied: boolean): void;
+/** Answers the call whose trail is in the `tracestate` of the request's own response. */
+export function takeBack(slot: number, tracestate: string): void;
 export function replyTrail(slot: number, address: string): string | null;
 export function strayReply(slot: number): string | null;
 

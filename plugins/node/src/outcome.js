@@ -3,7 +3,7 @@
 
 const { SpanStatusCode } = require("@opentelemetry/api");
 const { mayFollowLeaving } = require("./bodies.js");
-const { isStockServerSpan, leftUnanswered } = require("./grpc.js");
+const { erred, isStockServerSpan, leftUnanswered } = require("./grpc.js");
 const { endedHere, errorOrigins } = require("./http.js");
 const { StreamResponse } = require("./http2.js");
 const { message } = require("./message.js");
@@ -68,7 +68,8 @@ function httpFailure(exchange) {
   if (response.headersSent && response.statusCode >= 500) return { error: String(response.statusCode), message: "the server answered with an error" };
   if (body?.isShort) return { error: "ERR_HTTP_CONTENT_LENGTH_MISMATCH", endedBy: "server" };
   if (body instanceof StreamResponse) {
-    const { endedBy, hasBegun } = body;
+    const { endedBy, hasBegun, grpcCode } = body;
+    if (native.blamesServer(grpcCode & 0xff)) return { error: `gRPC ${grpcCode}`, message: "the server answered with an error" };
     return endedBy === "server" ? { error: String(socket.errored?.name ?? "ResponseBrokenOff"), endedBy } : endedBy && { endedBy, hasBegun };
   }
   if ((response.writableEnded && !body?.isLate && !body?.isPending) || !(response.destroyed || socket.destroyed)) return undefined;
@@ -93,7 +94,7 @@ function httpFailure(exchange) {
 function grpcFailure(span) {
   if (!isStockServerSpan(span)) return undefined;
   if (leftUnanswered.has(span)) return { endedBy: "client" };
-  if (grpcCode(span) !== null) return undefined;
+  if (!erred.has(span) || grpcCode(span) !== null) return undefined;
   return { error: String(span.attributes["grpc.error_name"] ?? "Error"), message: "the handler's error has no code" };
 }
 

@@ -5,6 +5,7 @@ const { ServerResponse } = require("node:http");
 const { SpanKind, createContextKey, defaultTextMapGetter, trace } = require("@opentelemetry/api");
 const { injections } = require("./bundled.js");
 const { API_GLOBALS } = require("./globals.js");
+const { withoutTrail } = require("./leaks.js");
 const { onLoad } = require("./modules.js");
 
 /** @typedef {import("@opentelemetry/api").TextMapPropagator & {_propagators?: Propagator[]}} Propagator */
@@ -96,7 +97,14 @@ class Propagators {
       return extracted.setValue(EXTRACTED, { parent: extracted === context ? undefined : trace.getSpanContext(extracted), tracestate });
     };
     prototype.inject = function (context, carrier, setter) {
-      if (isForResponse(context, carrier)) return stockInject.call(this, withoutBrokenState(context), carrier, setter);
+      if (isForResponse(context, carrier)) {
+        /** @type {import("@opentelemetry/api").TextMapSetter["set"]} The span's state has its caller's trail. */
+        const set = (carrier, key, value) => {
+          const kept = key === "tracestate" ? withoutTrail(value) : value;
+          if (kept) setter.set(carrier, key, kept);
+        };
+        return stockInject.call(this, withoutBrokenState(context), carrier, { set });
+      }
       /** @type {string | undefined} */
       let tracestate;
       /** @type {import("@opentelemetry/api").TextMapSetter} */

@@ -10,6 +10,7 @@ const { guarded } = require("./guard.js");
 const { answerTrail, apartFromArrivals, arriving, endWithConnection, isUnfinished, keepTrail, onClosed, takeExchange } = require("./http.js");
 const { noteRoot } = require("./jobs.js");
 const { describeLasting } = require("./lasting.js");
+const { filterResponse } = require("./leaks.js");
 const { applyLimit } = require("./links.js");
 const { STAMP_KEY, message } = require("./message.js");
 const native = require("./native.js");
@@ -351,6 +352,8 @@ class Recorder {
     message.text(known["server.address"] ?? known["net.peer.name"]).text(known["server.port"] ?? known["net.peer.port"]);
     const tracestate = native.call(message.numbers, message.texts) ?? undefined;
     if (place.awaits) this.#awaited.delete(place.awaits);
+    const exchange = place.request?.exchange;
+    if (exchange && place.kind !== SpanKind.CLIENT && place.kind !== SpanKind.PRODUCER) filterResponse(exchange);
     const isAwaited = place.kind === SpanKind.CLIENT && place.slot !== NO_SLOT && this.#awaited.size < MAX_AWAITED;
     place.awaits = isAwaited ? tracestate : undefined;
     if (place.awaits) this.#awaited.set(place.awaits, place.slot);

@@ -5,7 +5,7 @@ const { once } = require("node:events");
 const http2 = require("node:http2");
 const { test } = require("node:test");
 const { ROOT_CONTEXT, propagation } = require("@opentelemetry/api");
-const { HEADERS, outlines, recorded, stamps, tracer } = require("./sdk.js");
+const { HEADERS, outlines, recorded, stamps, tracer, under } = require("./sdk.js");
 
 const cancel = (call) => call.close(http2.constants.NGHTTP2_CANCEL);
 for (const [name, act, expected] of [
@@ -147,4 +147,28 @@ test("work that begins a trace after its HTTP/2 request has ended leaves a gap",
   await serve("stream", (stream) => (stream.end("x"), (work = require("node:async_hooks").AsyncResource.bind(() => tracer.startSpan("late").end()))));
   work();
   assert.equal(count("call "), 1);
+});
+
+const GRPC = { "content-type": "application/grpc" };
+for (const [name, event, listener, code] of [
+  ["a header", "stream", (stream) => stream.respond({ "grpc-status": 13 }, { endStream: true }), 2],
+  ["a trailer", "request", (_, response) => (response.addTrailers({ "Grpc-Status": "13" }), response.end("x")), 2],
+  ["a trailer that blames the caller", "request", (_, response) => (response.addTrailers({ "grpc-status": "5" }), response.end("x")), 0],
+]) {
+  test(`a gRPC status in ${name} judges an HTTP/2 request`, async () => {
+    await serve(event, listener, event === "request" ? GRPC : {});
+    assert.deepEqual(endings(), [["entry", code, undefined]]);
+  });
+}
+
+test("an inject into an HTTP/2 response gives no trail away and is answered", async () => {
+  let answer;
+  const handler = (request, response) => {
+    const span = startUnder(request.headers, 1);
+    propagation.inject(under(span), {}, { set: (_, name, value) => response.setHeader(name, value) });
+    response.end();
+    span.end();
+  };
+  await serve("request", handler, HEADERS, (call) => call.on("response", (headers) => (answer = headers)));
+  assert.deepEqual([answer.tracestate, count("call "), count("reply ")], ["other=1", 1, 1]);
 });

@@ -1,6 +1,7 @@
 """Requests that a middleware outside the instrumentation answers, fails or holds up, and unsent responses."""
 
 import asyncio
+import http.client
 import socket
 import threading
 
@@ -8,6 +9,7 @@ import flask
 import pytest
 import uvicorn
 from conftest import INBOUND, outlines
+from opentelemetry import propagate
 from opentelemetry.instrumentation.flask import FlaskInstrumentor
 from opentelemetry.trace import SpanKind
 from servers import answering, traced
@@ -201,3 +203,116 @@ def test_an_excluded_url_that_an_outer_middleware_answers_gets_no_span(sdk, monk
 def test_a_probe_that_an_outer_middleware_answers_shows_its_user_agent(sdk):
     ask_werkzeug(answers("200 OK")(None), "user-agent: kube-probe/1.33\r\n")
     assert "kube-probe/1.33" in str(sdk.recorded()[-1]["attributes"])
+
+
+def count(sdk, record):
+    """How many such records the request's trace has."""
+    pairs = zip(sdk.recorded(), outlines(sdk), strict=True)
+    return sum(line.startswith(record) for span, lines in pairs if span["traceId"] == "ab" * 16 for line in lines)
+
+
+def call_traced(sdk, _):
+    with sdk.tracer.start_as_current_span("GET", kind=SpanKind.CLIENT):
+        propagate.inject({})
+
+
+def call_untraced(_, agent):
+    connection = http.client.HTTPConnection(agent.address)
+    connection.request("GET", "/")
+    connection.getresponse().read()
+    connection.close()
+
+
+def query(sdk, _):
+    sdk.tracer.start_span("SELECT", kind=SpanKind.CLIENT).end()
+
+
+@pytest.mark.parametrize("place", ["alone", "before", "after"])
+@pytest.mark.parametrize("work", [call_traced, call_untraced, query, lambda *_: None])
+def test_work_outside_the_requests_span_leaves_a_gap(sdk, agent, work, place):
+    inner = answers("503 Service Unavailable")(None) if place == "alone" else flask_app(sdk)
+
+    def app(environ, start):
+        body = inner(environ, start) if place == "after" else None
+        work(sdk, agent)
+        return body or inner(environ, start)
+
+    ask_werkzeug(app)
+    # A middleware's query has no receiver, so it matters only to a span that would show none of the request's work.
+    has_gap = work in (call_traced, call_untraced) or (work is query and place == "alone")
+    assert (count(sdk, "call "), count(sdk, "reply ")) == (has_gap, 0)
+
+
+def test_a_request_that_a_middleware_has_held_up_fails_once_and_its_first_span_has_a_gap(sdk, monkeypatch):
+    monkeypatch.setattr("backtrail_opentelemetry.boundary._UNSEEN_FOR_NS", 0)
+    inner = flask_app(sdk)
+    inner.before_request(lambda: flask.abort(500))
+
+    def app(environ, start):
+        (watcher := threading.Thread(target=sdk.processor.catch_up)).start()
+        watcher.join()
+        del environ["HTTP_TRACEPARENT"]
+        return inner(environ, start)
+
+    assert (ask_werkzeug(app), judged(sdk), count(sdk, "call ")) == (500, [("GET /", 2), ("HTTP", 0)], 1)
+
+
+async def await_cancelled(*_):
+    (refresh := asyncio.create_task(asyncio.sleep(10))).cancel()
+    await refresh
+
+
+async def leave_unanswered(*_):
+    pass
+
+
+@pytest.mark.parametrize("app", [await_cancelled, leave_unanswered])
+def test_an_asgi_request_that_a_middleware_gives_up_has_failed(sdk, app):
+    assert (ask_uvicorn(app, lambda reader: reader.read())[0], judged(sdk)) == (500, [("HTTP", 2)])
+
+
+def test_a_body_that_an_outer_middleware_breaks_has_failed(sdk):
+    inner = flask_app(sdk)
+    status = ask_werkzeug(lambda *request: (chunk + "!" for chunk in inner(*request)))
+    assert (status, judged(sdk)) == (500, [("GET /", 0), ("GET /", 2)])
+
+
+def test_a_body_that_its_client_leaves_is_closed_once(sdk):
+    class Body:
+        closes = 0
+
+        def __iter__(self):
+            return self
+
+        def __next__(self):
+            return b"."
+
+        def close(self):
+            self.closes += 1
+
+    body, edge = Body(), boundary._Boundary(sdk.processor, sdk.tracer)
+    watched = edge.wsgi(lambda *_: body, {"REQUEST_METHOD": "GET"}, None)
+    next(iter(watched))
+    watched.close()
+    assert body.closes == 1
+
+
+def test_a_forked_workers_first_request_starts_its_link(sdk, monkeypatch):
+    started = []
+    monkeypatch.setattr(sdk.processor._link, "pid", 0)
+    monkeypatch.setattr(sdk.processor, "_start_link", started.append)
+    meanwhile = []
+    ask_werkzeug(lambda *request: (meanwhile.extend(started), answers("200 OK")(None)(*request))[1])
+    assert meanwhile
+
+
+def test_an_inject_into_a_response_that_only_the_boundary_sees_gives_no_trail_away(sdk):
+    def app(_, start):
+        with sdk.tracer.start_as_current_span("quote", propagate.extract(INBOUND), SpanKind.SERVER):
+            propagate.inject(headers := {})
+            start("200 OK", list(headers.items()))
+        return []
+
+    sent, edge = {}, boundary._Boundary(sdk.processor, sdk.tracer)
+    edge.wsgi(app, {"REQUEST_METHOD": "GET"}, lambda _, headers: sent.update(headers))
+    assert (sent["tracestate"], count(sdk, "call "), count(sdk, "reply ")) == ("other=1", 1, 1)

@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from contextlib import closing
 from unittest.mock import Mock
@@ -37,6 +38,15 @@ def wait_until(condition):
 
 def stamps(agent):
     return [span["attributes"][0]["value"]["stringValue"] for span in agent.spans]
+
+
+def test_a_log_handler_and_a_span_processor_may_flush(sdk, agent, monkeypatch):
+    flushed = []
+    link = Link(agent.address, sdk.processor._tracer, Mock(), lambda: flushed.append(link.flush()))
+    monkeypatch.setattr("backtrail_opentelemetry.link._log.warning", lambda *_: flushed.append(link.flush()))
+    agent.mounted = False
+    threading.Thread(target=link.flush, daemon=True).start()
+    wait_until(lambda: len(flushed) == 2)
 
 
 def test_a_process_that_starts_while_its_agent_is_down_writes_to_a_ring(sdk, agent):

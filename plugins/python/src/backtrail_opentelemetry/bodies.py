@@ -111,6 +111,13 @@ def _known_chunks(body: Any) -> list[object] | None:
     return chunks if is_plain and type(chunks) is list and len(chunks) == 1 and type(chunks[0]) is bytes else None
 
 
+def needs_no_watch(body: object, environ: Mapping[str, Any]) -> bool:
+    """Whether a WSGI body cannot fail, is watched here already, or would be sent otherwise inside a wrapper."""
+    if isinstance(body, _Body | Sized) or _known_chunks(body) is not None or hasattr(body, "read"):
+        return True
+    return type(body) is environ.get("wsgi.file_wrapper")
+
+
 class _Reply:
     #: An ASGI response lacks its last message, and perhaps its first.
     is_unfinished = False

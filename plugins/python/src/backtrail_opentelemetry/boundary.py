@@ -1,5 +1,6 @@
 """A request as its server sees it. A middleware outside the instrumentation may answer it, fail it or hang."""
 
+import asyncio
 import functools
 import os
 import re
@@ -12,11 +13,12 @@ from opentelemetry import propagate
 from opentelemetry.context import Context
 from opentelemetry.trace import Span, SpanKind, StatusCode, Tracer
 
-from . import clients
+from . import bodies, clients
 from .claims import CURRENT, Request, unseen
 from .guard import guarded, suppress
 from .patches import on_import
 from .processor import Processor
+from .replies import without_calls
 
 # A request that has not reached the instrumentation by then gets its span, so that a hang or a crash fires.
 _UNSEEN_FOR_NS = 1_000_000_000
@@ -101,6 +103,9 @@ class _Boundary:
         self._processor.count_loss()
 
     def _begin(self, carrier: Mapping[str, Any]) -> Request:
+        # A forked worker has no link until it is used, and the link's thread finds the requests that hang.
+        with suppress(Exception):
+            self._processor.link()
         CURRENT.set(request := Request(carrier))
         unseen[request] = None
         return request
@@ -137,6 +142,11 @@ class _Boundary:
         unseen.pop(request, None)
         if inner is not None and (error is not None or request.status >= 500):
             self._processor.fail(inner, error or OuterError(f"answered {request.status}"))
+        if inner is not None and request.own is not None:
+            # A middleware has held the request up, so this span stands only for its time. The other has its outcome.
+            request.own.add_link(inner.get_span_context())
+            request.note_stray(inner.get_span_context().trace_id, False)
+            request.status, error = 0, None
         self._end_span(request, error)
 
     def _end_span(self, request: Request, error: BaseException | None) -> None:
@@ -149,6 +159,8 @@ class _Boundary:
             span.set_attribute("error.type", type(error).__qualname__)
         if error is not None or request.status >= 500:
             span.set_status(StatusCode.ERROR)
+        # This span is never current, so the request's work has begun traces of its own.
+        self._processor.note_missing(span, request.strayed)
         span.end()
 
     def wsgi(self, app: _Wsgi, environ: dict[str, Any], start_response: Any) -> Iterable[bytes]:
@@ -160,6 +172,7 @@ class _Boundary:
         def start(status: str, *args: Any, **kwargs: Any) -> Any:
             with suppress(Exception):
                 self._note_status(request, int(status[:3]))
+                args = without_calls(args[0]) if type(args[0]) is list else args[0], *args[1:]
             return start_response(status, *args, **kwargs)
 
         try:
@@ -167,31 +180,42 @@ class _Boundary:
         except BaseException as error:
             self._end(request, error)
             raise
-        if not request.status:
-            # A middleware that is a generator has not run yet.
+        # With no status, a middleware that is a generator has not run yet.
+        if not (request.status and bodies.needs_no_watch(body, environ)):
             return _LazyBody(body, functools.partial(self._end, request))
         self._end(request, None)
         return body
 
-    async def asgi(self, app: Any, transport: Any, scope: Mapping[str, Any], receive: object, send: Any) -> Any:
+    async def asgi(self, app: Any, cycle: Any, scope: Mapping[str, Any], receive: object, send: Any) -> Any:
         request = self._begin(scope)
 
         def noting_send(message: Mapping[str, Any]) -> Any:
             if message.get("type") == "http.response.start" and isinstance(status := message.get("status"), int):
                 self._note_status(request, status)
+                with suppress(Exception):
+                    if type(given := message.get("headers")) is list and (kept := without_calls(given)) is not given:
+                        message = {**message, "headers": kept}
             return send(message)
 
-        failure = None
+        def is_awaited() -> bool:
+            return not (cycle.response_complete or cycle.disconnected)
+
+        failure: BaseException | None = None
         try:
-            return await app(scope, receive, noting_send)
+            result = await app(scope, receive, noting_send)
+            failure = EOFError("the application returned before the end of its response") if is_awaited() else None
+            return result
+        except asyncio.CancelledError as error:
+            failure = error if is_awaited() else None
+            raise
         except Exception as error:
             # A server raises an `OSError` for a client that has left.
             failure = None if (isinstance(error, OSError) and request.status) or clients.has_left() else error
             raise
         finally:
             with suppress(Exception):
-                if request.inner and transport.get_write_buffer_size():
-                    self._processor.note_unsent(request.inner, transport)
+                if request.inner and cycle.transport.get_write_buffer_size():
+                    self._processor.note_unsent(request.inner, cycle.transport)
             self._end(request, failure)
             # The exception refers to this frame.
             failure = None
@@ -237,7 +261,7 @@ class _Boundary:
 
         @functools.wraps(stock_run)
         async def run(cycle: Any, app: Any) -> None:
-            await stock_run(cycle, functools.partial(self.asgi, app, cycle.transport))
+            await stock_run(cycle, functools.partial(self.asgi, app, cycle))
 
         module.RequestResponseCycle.run_asgi = run
 
@@ -261,7 +285,9 @@ class _LazyBody:
 
     def __iter__(self) -> Iterator[bytes]:
         try:
-            yield from self._body
+            # `yield from` would close the body a second time.
+            for chunk in self._body:  # noqa: UP028
+                yield chunk
         except GeneratorExit:
             raise
         except BaseException as error:

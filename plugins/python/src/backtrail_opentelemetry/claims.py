@@ -9,7 +9,7 @@ from opentelemetry.trace import Span
 
 
 class Request:
-    __slots__ = ("carrier", "inner", "is_claimed", "is_open", "own", "start_ns", "status")
+    __slots__ = ("called", "carrier", "inner", "is_claimed", "is_open", "own", "start_ns", "status", "strayed")
 
     def __init__(self, carrier: Mapping[str, Any]) -> None:
         self.carrier, self.start_ns = carrier, time.time_ns()
@@ -18,6 +18,14 @@ class Request:
         self.inner: Span | None = None
         #: The span that the boundary has made.
         self.own: Span | None = None
+        #: The traces in which it has had calls, and spans or calls, outside any request's span. Two show enough.
+        self.called: tuple[int, ...] = ()
+        self.strayed: tuple[int, ...] = ()
+
+    def note_stray(self, trace_id: int, is_call: bool) -> None:
+        self.strayed = tuple({*self.strayed[:2], trace_id})
+        if is_call:
+            self.called = tuple({*self.called[:2], trace_id})
 
 
 CURRENT = ContextVar[Request | None]("backtrail-boundary", default=None)

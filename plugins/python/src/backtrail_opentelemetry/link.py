@@ -102,6 +102,9 @@ class Link:
         self._misfits_told = 0
         self._warning = ""
         self._sending = threading.Lock()
+        #: The thread that holds that lock, and the warnings that wait for its release.
+        self._sender: int | None = None
+        self._untold: list[tuple[object, ...]] = []
         self._stopped = threading.Event()
         if parent and parent.ring:
             self._attach(next(folder for folder, ring in parent._rings.items() if ring is parent.ring))
@@ -208,21 +211,33 @@ class Link:
             self.flush()
 
     def flush(self) -> None:
+        """The application's log handlers and span processors may flush too, so neither may wait for the lock here."""
+        if self._sender == threading.get_ident():
+            return
         with self._sending:
-            self.relay()
             try:
-                # Spans go only to an endpoint that has just shown itself to be an agent.
-                if time.monotonic() >= self._introduction_expires or len(misfits) > self._misfits_told:
-                    self._meet_agent()
-                self.outbox.send(lambda body: self._request("POST", "/v1/traces", body))
-            except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
-                if type(error) in (_Stranger, http.client.BadStatusLine, json.JSONDecodeError):
-                    self._note_stranger(speaks_http=type(error) is not http.client.BadStatusLine)
-                self._introduction_expires, self.outbox.agent = 0.0, None
-                if isinstance(error, _Unauthorized):
-                    self._warn(_UNAUTHORIZED, self._address)
-                else:
-                    self._warn("No Backtrail agent answers at %s; still trying: %r", self._address, error)
+                self._sender = threading.get_ident()
+                self._send()
+            finally:
+                self._sender, untold, self._untold = None, self._untold, []
+        for warning in untold:
+            _log.warning(*warning)
+
+    def _send(self) -> None:
+        self.relay()
+        try:
+            # Spans go only to an endpoint that has just shown itself to be an agent.
+            if time.monotonic() >= self._introduction_expires or len(misfits) > self._misfits_told:
+                self._meet_agent()
+            self.outbox.send(lambda body: self._request("POST", "/v1/traces", body))
+        except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
+            if type(error) in (_Stranger, http.client.BadStatusLine, json.JSONDecodeError):
+                self._note_stranger(speaks_http=type(error) is not http.client.BadStatusLine)
+            self._introduction_expires, self.outbox.agent = 0.0, None
+            if isinstance(error, _Unauthorized):
+                self._warn(_UNAUTHORIZED, self._address)
+            else:
+                self._warn("No Backtrail agent answers at %s; still trying: %r", self._address, error)
 
     def _meet_agent(self) -> None:
         agent = json.loads(self._request("GET", "/api/v1/crumb", None))
@@ -271,7 +286,7 @@ class Link:
     def _warn(self, message: str, *details: object) -> None:
         if self._warning != message:
             self._warning = message
-            _log.warning(message, *details)
+            self._untold.append((message, *details))
 
     def _request(self, method: str, path: str, body: bytes | None) -> bytes:
         # A connection that was kept could be closed by the application, and its number given to another file.

@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Literal
 
 from opentelemetry import propagate
@@ -19,7 +19,7 @@ from opentelemetry.trace import NonRecordingSpan, set_span_in_context
 from opentelemetry.trace import Span as AnySpan
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 
-from . import _native, clients, decisions, exporters, handoffs, leaks, outcome, patches, tracers
+from . import _native, claims, clients, decisions, exporters, handoffs, leaks, outcome, patches, tracers
 from .guard import guarded, suppress
 from .headers import CAPTURE_SETTING
 from .link import Link, agent_address
@@ -138,6 +138,24 @@ class Processor(SpanProcessor):
                 span._with_details().own_links.append(SpanLink(root.get_span_context()))
                 root._with_details().own_links.append(SpanLink(span.get_span_context()))
                 span._record(root.start_time)
+
+    @guarded
+    def note_stray(self, trace_id: int, is_call: bool) -> None:
+        """Takes work outside any request's span, as in a middleware outside the instrumentation. 0 is no trace."""
+        if (request := claims.CURRENT.get()) is None or not request.is_open:
+            return
+        if request.inner is None:
+            request.note_stray(trace_id, is_call)
+        elif is_call and not request.inner.is_recording() and not request.called:
+            request.note_stray(trace_id, is_call)
+            self.note_missing(request.inner, request.called)
+
+    @guarded
+    def note_missing(self, request: AnySpan, trace_ids: Iterable[int]) -> None:
+        """Gives a request a gap if its work is in another trace, by a call that nothing can answer."""
+        own = request.get_span_context()
+        if any(trace_id != own.trace_id for trace_id in trace_ids):
+            self.hub.call(_under(NonRecordingSpan(own)))
 
     @guarded
     def is_answered(self, span: Span, handled: BaseException | None) -> bool:

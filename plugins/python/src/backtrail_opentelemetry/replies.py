@@ -24,6 +24,8 @@ from .spans import place_of_span, stray_reply_of
 from .streams import Streams
 
 _REPLY_HEADER_NAMES = (REPLY_HEADER, REPLY_HEADER.encode())
+_STATE = "tracestate"
+_STATE_NAMES = (_STATE, _STATE.encode())
 
 _Send = Callable[[Mapping[str, Any]], Awaitable[None]]
 
@@ -66,6 +68,9 @@ class _ReplyPropagator(responses.ResponsePropagator):
             carrier.delete_header(REPLY_HEADER)
         elif hasattr(carrier, "clear_header"):
             self.handlers[carrier] = set_span_in_context(get_current_span(context), Context())
+        # Django's and Pyramid's carriers are like mappings, and Falcon's has one.
+        if hasattr(named := getattr(carrier, "_headers", carrier), "__delitem__") and not isinstance(named, list):
+            _clean_state(named)
         # The trail names no address, since WSGI and ASGI instrumentation knows only the Host, which proxies pass on.
         place = place_of_span((api.get_current() if context is None else context).get(api.span_key))
         if place and (header := place.reply_trail):
@@ -78,7 +83,32 @@ def _is_asgi_body(carrier: object) -> bool:
 
 
 def _without_trail(headers: Iterable[Iterable[Any]]) -> list[Any]:
-    return [(name, value) for name, value in headers if name.lower() not in _REPLY_HEADER_NAMES]
+    return without_calls([(name, value) for name, value in headers if name.lower() not in _REPLY_HEADER_NAMES])
+
+
+def without_calls(headers: list[Any]) -> list[Any]:
+    """A middleware may inject into its response. A client with that trail could pass for a service of the fleet."""
+    for name, _ in headers:
+        if name.lower() in _STATE_NAMES:
+            pairs = ((name, _without_call(value) if name.lower() in _STATE_NAMES else value) for name, value in headers)
+            return [(name, value) for name, value in pairs if value or name.lower() not in _STATE_NAMES]
+    return headers
+
+
+def _without_call(tracestate: Any) -> Any:
+    text = tracestate.decode("latin-1") if isinstance(tracestate, bytes) else str(tracestate)
+    if place := place_of_span(LAST_REQUEST.get()):
+        place.take_back(text)
+    others = ",".join(member for member in text.split(",") if not member.strip().startswith("bt="))
+    return others.encode("latin-1") if isinstance(tracestate, bytes) else others
+
+
+def _clean_state(headers: Any) -> None:
+    if _STATE in headers:
+        others = _without_call(headers[_STATE])
+        del headers[_STATE]
+        if others:
+            headers[_STATE] = others
 
 
 def _copy_asgi_messages(streams: Streams, asgi: ModuleType) -> None:
@@ -140,6 +170,7 @@ def _set_tornado_trails_last(propagator: _ReplyPropagator, streams: Streams, web
         # Some versions of Tornado raise for clearing a header that was added twice.
         handler.set_header(REPLY_HEADER, "")
         handler.clear_header(REPLY_HEADER)
+        _clean_state(handler._headers)
         if context := propagator.handlers.get(handler):
             propagator.set_trail(handler, context, setter)
             streams.sending.add(get_current_span(context))
@@ -155,6 +186,7 @@ def _filter_aiohttp_headers(streams: Streams, web_response: ModuleType) -> None:
     @functools.wraps(stock_prepare)
     async def prepare(response: Any, *args: Any, **kwargs: Any) -> object:
         response.headers.popall(REPLY_HEADER, None)
+        _clean_state(response.headers)
         if span := LAST_REQUEST.get():
             streams.sending.add(span)
             if reply := stray_reply_of(span):

@@ -17,6 +17,7 @@ from opentelemetry.context import Context
 from opentelemetry.trace import Span, SpanKind, StatusCode, get_current_span
 
 from . import outcome
+from ._native import grpc_blames_server, grpc_code
 from .api import LAST_REQUEST
 from .guard import guarded, suppress
 from .patches import STOCK, on_import
@@ -31,12 +32,17 @@ class MetadataError(Exception):
     """Never raised. It gives the failure its label."""
 
 
+class StatusError(Exception):
+    """Never raised. It labels a status that came after its call's span had ended."""
+
+
 def install(processor: Processor) -> None:
     on_import(f"{STOCK}.grpc", lambda grpc: _watch_grpc_streams(processor.streams, grpc))
     on_import(f"{STOCK}.grpc", _watch_grpc_aborts)
     on_import(f"{STOCK}.grpc", lambda grpc: _watch_grpc_encoding(processor, grpc))
     on_import(f"{STOCK}.grpc", lambda grpc: _watch_grpc_decoding(processor, grpc))
     on_import(f"{STOCK}.grpc", lambda grpc: _watch_grpc_metadata(processor, grpc))
+    on_import(f"{STOCK}.grpc", lambda grpc: _watch_ended_spans(processor, grpc))
 
 
 @dataclass(slots=True)
@@ -175,6 +181,37 @@ def _watch_grpc_metadata(processor: Processor, grpc: ModuleType) -> None:
         return result
 
     interceptor._start_span, plain.send_initial_metadata = start_span, send
+
+
+def _watch_ended_spans(processor: Processor, grpc: ModuleType) -> None:
+    """A handler may end its call's span, which then takes no status."""
+    interceptor = importlib.import_module(f"{grpc.__name__}._server").OpenTelemetryServerInterceptor
+    stock_start = interceptor._start_span
+
+    def judge(span: Span, context: Any, error: Exception | None) -> None:
+        given = context.code()
+        code = grpc_code(getattr(given, "name", given)) or 0
+        # A plain `RpcError` says that the client has left.
+        if grpc_blames_server(code) or (not code and error and type(error).__name__ != "RpcError"):
+            processor.fail_late(span, error if error and not code else StatusError(f"answered {code}"))
+
+    @contextlib.contextmanager
+    def start_span(self: object, details: object, context: Any, *args: Any, **kwargs: Any) -> Iterator[Span]:
+        with stock_start(self, details, context, *args, **kwargs) as span:
+            failure = None
+            try:
+                yield span
+            except Exception as error:
+                failure = error
+                raise
+            finally:
+                if not span.is_recording():
+                    with suppress(Exception):
+                        judge(span, context, failure)
+                # The exception refers to this frame.
+                failure = None
+
+    interceptor._start_span = start_span
 
 
 def _watch_grpc_encoding(processor: Processor, grpc: ModuleType) -> None:

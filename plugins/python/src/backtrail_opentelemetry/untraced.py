@@ -11,7 +11,7 @@ from typing import Any
 from opentelemetry.context import Context
 from opentelemetry.trace import NonRecordingSpan, get_current_span, set_span_in_context
 
-from . import api, handoffs
+from . import api, claims, handoffs
 from .outcome import DATABASE_KEYS
 from .patches import STOCK, on_import
 from .processor import Processor
@@ -34,6 +34,8 @@ def install(processor: Processor) -> None:
         def send(*args: Any, **kwargs: Any) -> object:
             nonlocal has_warned
             is_unseen = _wants_calls() and not is_traced(*args, **kwargs) and not _is_left_out()
+            if is_unseen and not handoffs.current().is_valid:
+                processor.note_stray(0, True)
             if is_unseen and processor.hub.call(_unanswerable()) and not has_warned:
                 has_warned = True
                 _log.warning("A request made an HTTP call that no instrumentation traced, so its trace has a gap")
@@ -66,8 +68,10 @@ def install(processor: Processor) -> None:
 
 
 def _wants_calls() -> bool:
-    context = api.get_current()
-    return api.span_key in context and SUPPRESSING_KEYS.isdisjoint(context)
+    context, request = api.get_current(), claims.CURRENT.get()
+    return (api.span_key in context or (request is not None and request.is_open)) and SUPPRESSING_KEYS.isdisjoint(
+        context
+    )
 
 
 def _unanswerable() -> Context:
