@@ -25,7 +25,7 @@ impl Share {
     }
 }
 
-/// A link begins with all of them whole.
+/// A link begins with every share whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shares {
     /// Any other new trace goes to a coordinator that wants all, if there is one.
@@ -36,11 +36,15 @@ pub struct Shares {
     /// It has lost so much of its capacity that it cannot store the traces that it has in time. Those outside this share are
     /// offered to a coordinator that wants all too, if there is one.
     pub kept: Share,
+    /// The coordinator has few traces and has lately been short of nothing, so it can afford to collect a trace twice.
+    /// Agents then take none of its silences, and no backlog that it inherits, for an overload.
+    #[serde(default, with = "backtrail_model::version::Since::<13>")]
+    pub is_at_ease: bool,
 }
 
 impl Default for Shares {
     fn default() -> Self {
-        Self { wanted: Share::ALL, slow: Share::ALL, errors: Share::ALL, kept: Share::ALL }
+        Self { wanted: Share::ALL, slow: Share::ALL, errors: Share::ALL, kept: Share::ALL, is_at_ease: false }
     }
 }
 
@@ -77,5 +81,6 @@ impl Shares {
         [(self.wanted, told.wanted), (self.slow, told.slow), (self.errors, told.errors), (self.kept, told.kept)]
             .into_iter()
             .any(differs)
+            || self.is_at_ease != told.is_at_ease
     }
 }

@@ -36,13 +36,13 @@ fn wait_ends_ms(pin: &Pin, since_ms: u64, wait_ms: u64) -> u64 {
 }
 
 impl Link {
-    /// One that is far behind cannot even say that it is full.
+    /// A coordinator that is far behind cannot even say that it is full, so a recent silence counts too, unless it is at ease.
     pub fn is_overloaded(&self, now_ms: u64) -> bool {
-        !self.shares.has_room() || self.was_behind(now_ms)
+        !self.shares.is_at_ease && (!self.shares.has_room() || self.was_behind(now_ms))
     }
 
     fn was_behind(&self, at_ms: u64) -> bool {
-        self.woke_ms.is_some_and(|woke_ms| at_ms < woke_ms + BEHIND_FOR_MS)
+        !self.shares.is_at_ease && self.woke_ms.is_some_and(|woke_ms| at_ms < woke_ms + BEHIND_FOR_MS)
     }
 }
 

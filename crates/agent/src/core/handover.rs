@@ -13,7 +13,8 @@ use super::pin::Pin;
 const STALL_MS: u64 = 1_600;
 /// A coordinator that is found silent this long after a trigger had first called the roll on every host.
 const PINNED_AFTER_MS: u64 = 1_700;
-/// A dead coordinator's spans are only on their hosts. So an error waits only if a silence has ended within this time.
+/// A dead coordinator's spans are only on their hosts. So an error waits only if a silence has ended within this time, and
+/// its heir is not at ease.
 const STALLS_RECUR_MS: u64 = 30_000;
 
 impl Agent {
@@ -47,7 +48,7 @@ impl Agent {
             && silent_ms >= fired_ms + self.pinned_after_ms()
             && self.was_called(hash);
         let have_stalled = self.links.iter().flat_map(|link| link.woke_ms).any(|ms| silent_ms < ms + STALLS_RECUR_MS);
-        let can_wait = (pin.rank < Rank::Error || have_stalled)
+        let can_wait = (pin.rank < Rank::Error || have_stalled && !self.links[owner].shares.is_at_ease)
             && (!self.is_in_a_hurry && self.pins.has_room_to_wait())
             && pin.pending.iter().all(|it| it.offered);
         (is_pinned && can_wait).then_some((silent_ms + STALL_MS).min(fired_ms + LAST_CHANCE_MS))

@@ -434,7 +434,7 @@ impl Agent {
             )
         {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
-            link.lateness.note_answer(!link.shares.has_room(), self.now.ms);
+            link.lateness.note_answer(!link.shares.has_room() && !link.shares.is_at_ease, self.now.ms);
             if link.silent_ms.take().is_some() {
                 link.woke_ms = Some(self.now.ms);
                 self.pins.touch_all();

@@ -393,7 +393,7 @@ impl Agent {
             ToAgent::Shares(shares) => {
                 let former = std::mem::replace(&mut self.links[link].shares, shares);
                 // Orphans that have backed off are on offer to nobody.
-                if shares.has_room() && !former.has_room() {
+                if shares.has_room() && !former.has_room() || shares.is_at_ease && !former.is_at_ease {
                     self.pins.touch_all();
                 } else if shares.kept < former.kept {
                     self.pins.touch_offered_soon();

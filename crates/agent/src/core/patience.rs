@@ -3,7 +3,7 @@
 //! A coordinator that is taken for silent has its traces offered to the others, and is then hung up on, so that all are offered
 //! and pulled again. In a starved tier that work caused the next silence, for ever. See journal/bugs/a-starved-tier-never-caught-up.md.
 
-use super::links::{Links, SILENT_AFTER_MS};
+use super::links::{Link, Links, SILENT_AFTER_MS};
 
 /// One late answer is only a pause.
 const LATE_ANSWERS: u8 = 2;
@@ -51,8 +51,9 @@ impl Lateness {
 }
 
 impl Links {
-    /// Zero while any coordinator answers promptly, since that one can take the others' traces.
+    /// Zero while any coordinator answers promptly or is at ease, since that one can take the others' traces.
     pub(super) fn patience_ms(&self) -> u64 {
-        self.iter().filter(|link| link.up).map(|link| link.lateness.patience_ms()).min().unwrap_or(0)
+        let of = |link: &Link| if link.shares.is_at_ease { 0 } else { link.lateness.patience_ms() };
+        self.iter().filter(|link| link.up).map(of).min().unwrap_or(0)
     }
 }

@@ -46,6 +46,8 @@ const SLOWED_TO: f64 = 0.7;
 /// must stand until the peers have pulled them.
 const MOVING_FOR: Micros = millis(3_000);
 const FEW_TRACES: u64 = 100;
+/// A coordinator is [at ease](Shares::is_at_ease) only with fewer traces. To collect so many again takes under a second of a core.
+const MOST_AT_EASE: u64 = 4_000;
 /// An excess is worked off in about this time.
 const SETTLES_IN: Micros = millis(2_000);
 /// A *flood* begins once traces would take this long beyond that wait, and so many have waited for longer than a stall lasts.
@@ -182,6 +184,8 @@ pub(crate) struct Capacity {
     has_fallen: bool,
     crawled_at: Instant,
     heard_late_at: Instant,
+    /// When it was last short of anything. A stall, or an inheritance that it can take with ease, does not count.
+    strained_at: Instant,
     /// Those of each recent period, newest first.
     shares: [Shares; HEARD_IN_PERIODS],
     /// More traces come than it has the capacity for.
@@ -214,6 +218,7 @@ impl Default for Capacity {
             has_fallen: false,
             crawled_at: LONG_AGO,
             heard_late_at: LONG_AGO,
+            strained_at: LONG_AGO,
             shares: Default::default(),
             is_exceeded: false,
         }
@@ -348,6 +353,9 @@ impl Capacity {
         if self.crawls(now) {
             shares.wanted = shares.wanted.min(Share::of(LEAST_SHARE));
         }
+        let is_strained = !shares.has_room() || self.bottleneck != Bottleneck::None || windows.0.are_hosts_late();
+        self.strained_at = if is_strained { now } else { self.strained_at };
+        shares.is_at_ease = now - self.strained_at >= CALM_FOR && load.traces < MOST_AT_EASE;
         if now - self.measured_at < NO_ROOM_FOR || load.inherited > 0 || now - self.crawled_at < 2 * PROBED_FOR {
             shares.wanted = shares.wanted.min(Share::NEARLY_ALL);
         }

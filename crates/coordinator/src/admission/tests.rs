@@ -346,3 +346,18 @@ fn the_window_on_commits_never_lets_seconds_of_seals_go_while_others_wait() {
     let released = std::iter::from_fn(|| rig.commits.pop(rig.now + PERIOD)).count();
     assert!(released < sent / 5, "{released} beside {sent}");
 }
+
+#[test]
+fn a_coordinator_is_at_ease_only_with_few_traces_and_no_recent_shortage() {
+    let mut rig = Rig::default();
+    let mut is_at_ease_after = |seconds, load, lost| {
+        rig.lost = lost;
+        rig.run(seconds, [load; 2]);
+        rig.capacity.shares().is_at_ease
+    };
+    assert!(is_at_ease_after(10, 0.05, 0.0));
+    assert!(!is_at_ease_after(10, 0.35, 0.0), "a storm fits, but not twice");
+    assert!(is_at_ease_after(20, 0.05, 0.0));
+    assert!(!is_at_ease_after(5, 0.05, 0.95), "its few traces are too many for it");
+    assert!(is_at_ease_after(30, 0.05, 0.0));
+}

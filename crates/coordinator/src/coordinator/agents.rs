@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use backtrail_model::version::Version;
-use backtrail_wire::link::{FormerStatus, RollCall, ToAgent, ToCoordinator};
+use backtrail_wire::link::{FormerStatus, RollCall, Shares, ToAgent, ToCoordinator};
 use backtrail_wire::store::HostReport;
 
 use super::Coordinator;
@@ -98,7 +98,7 @@ impl Coordinator {
             (self.tier.version > 0).then(|| ToAgent::Tier(self.tier.clone())),
             Some(self.common.cluster_version).filter(|&it| it > Version::FIRST).map(ToAgent::ClusterVersion),
             self.is_draining.then_some(ToAgent::Draining),
-            Some(self.capacity.shares()).filter(|shares| !shares.has_room()).map(ToAgent::Shares),
+            Some(self.capacity.shares()).filter(|&shares| shares != Shares::default()).map(ToAgent::Shares),
         ];
         news.into_iter().flatten().for_each(|message| self.common.fleet.send(host, message));
     }

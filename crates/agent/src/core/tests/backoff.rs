@@ -94,3 +94,57 @@ fn late_work_is_offered_to_a_full_coordinator_three_times_in_half_a_minute() {
         assert_eq!((offers, rig.is_pinned(1)), (3, answer != Some(Outcome::Unflagged)), "{answer:?}");
     }
 }
+
+/// What an idle coordinator says, also one that has no room while it inherits.
+fn at_ease(wanted: Share) -> ToAgent {
+    ToAgent::Shares(Shares { wanted, is_at_ease: true, ..Shares::default() })
+}
+
+/// Each coordinator pauses so long, in turn, while it has an offer.
+fn pause_in_turn(rig: &mut Rig, pauses: u64, pause_ms: u64) {
+    for number in 0..pauses {
+        let link = number as usize % LINKS;
+        let trace = (100 * (number + 1)..).find(|&trace| owners(trace)[0] == link).unwrap();
+        rig.paused[link] = true;
+        rig.fire(trace, Class::Error);
+        rig.wait(pause_ms);
+        rig.paused[link] = false;
+        rig.receive(link, ToAgent::Pong);
+        (0..LINKS).for_each(|link| {
+            rig.answer_offer(link, trace, Outcome::Refused { class: Class::Error, reason: RefusalReason::Overload })
+        });
+    }
+    rig.offers();
+}
+
+#[test]
+fn no_earlier_pause_keeps_a_trace_from_a_coordinator_that_is_at_ease() {
+    let histories = [(LINKS as u64, 1_000), (2 * LINKS as u64, 6_000), (2 * LINKS as u64, 16_000)];
+    for ((pauses, pause_ms), wanted) in histories.into_iter().flat_map(|it| [(it, Share::ALL), (it, Share::NEARLY_ALL)])
+    {
+        for (class, is_pinned, due_ms) in [
+            (Class::Slow, false, 700),
+            (Class::Error, false, 700),
+            (Class::Slow, true, 2_300),
+            (Class::Error, true, 700),
+        ] {
+            let ([first, second, _], mut rig) = (owners(1), Rig::new(MIN_POOL_BYTES));
+            (0..LINKS).for_each(|link| rig.receive(link, at_ease(wanted)));
+            pause_in_turn(&mut rig, pauses, pause_ms);
+            rig.fire(1, class);
+            if is_pinned {
+                rig.ask(first, 1, class);
+                rig.call_roll(first, &[1]);
+                rig.wait(1_500);
+                rig.receive(first, ToAgent::Pong);
+            }
+            rig.paused[first] = true;
+            rig.wait(due_ms);
+            assert_eq!(
+                rig.offered_to(),
+                [first, second],
+                "{pauses} of {pause_ms} ms, {wanted:?}, {class:?}, {is_pinned}"
+            );
+        }
+    }
+}

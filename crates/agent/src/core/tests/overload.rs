@@ -160,7 +160,7 @@ fn no_error_is_refused_while_a_peer_sheds_only_slow_traces() {
     rig.agent.links.iter_mut().for_each(|link| link.weight = 100);
     rig.receive(
         0,
-        ToAgent::Shares(Shares { wanted: Share::NONE, slow: Share::NONE, errors: Share::NONE, kept: Share::ALL }),
+        ToAgent::Shares(Shares { wanted: Share::NONE, slow: Share::NONE, errors: Share::NONE, ..Shares::default() }),
     );
     (1..LINKS).for_each(|link| rig.receive(link, shedding(0.5)));
     fire_all(&mut rig, 1..301, Class::Error);
@@ -173,7 +173,7 @@ fn while_errors_are_shed_no_slow_trace_is_offered_and_every_manual_one_is() {
     let mut rig = with_one_coordinator();
     rig.receive(
         0,
-        ToAgent::Shares(Shares { wanted: Share::NONE, slow: Share::NONE, errors: Share::of(0.5), kept: Share::ALL }),
+        ToAgent::Shares(Shares { wanted: Share::NONE, slow: Share::NONE, errors: Share::of(0.5), ..Shares::default() }),
     );
     let offered = [(0, Class::Slow), (1_000, Class::Error), (2_000, Class::Manual)].map(|(after, class)| {
         fire_all(&mut rig, after + 1..after + 401, class);
