@@ -8,9 +8,3 @@ step() {
   printf '\n== [%4ds] %s\n' "$SECONDS" "$*"
   "$@"
 }
-
-# Runs the history check, and fails for a wrong answer. Status 3 says that the answers were right but late, which is printed
-# and passes: time is judged on a quiet machine, with release builds.
-check_history() {
-  python3 -m checks run "$@" || (($? == 3))
-}
