@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Text;
-use crate::version::Version;
 
 /// A rules file for every host.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,9 +21,6 @@ pub struct RulesChange {
 }
 
 impl FleetRules {
-    /// The first version that has them.
-    pub const SINCE: Version = Version(12);
-
     pub fn changed(&self, RulesChange { replaces, text }: RulesChange, unix_ms: u64) -> Option<Self> {
         (replaces == self.serial).then(|| Self { serial: unix_ms.max(self.serial + 1), text })
     }

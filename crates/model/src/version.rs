@@ -58,7 +58,7 @@ impl Version {
     /// Release 0.6.0, the first that runs beside its successor. Greetings stay in this version for good.
     pub const FIRST: Self = Self(10);
     /// The oldest that a peer may speak, which is the previous release's newest. Stored data may be in any earlier version.
-    pub const OLDEST: Self = Self(11);
+    pub const OLDEST: Self = Self(12);
     pub const NEWEST: Self = Self(NEWEST_NUMBER);
 
     /// Runs `work`, which encodes or decodes in this version.
@@ -269,11 +269,11 @@ mod tests {
     }
 
     #[test]
-    fn this_program_speaks_with_0_7_0_and_refuses_0_6_0() {
+    fn this_program_speaks_with_0_8_0_and_refuses_0_7_0() {
         let up_to = |newest| Versions { oldest: Version::FIRST, newest: Version(newest) };
-        assert_eq!(Versions::OURS.agree(up_to(11)), Ok(Version(11)));
-        assert_eq!(up_to(11).agree(Versions::OURS), Ok(Version(11)));
-        assert!(Versions::OURS.agree(up_to(10)).unwrap_err().to_string().ends_with("upgrade the peer"));
-        assert!(up_to(10).agree(Versions::OURS).unwrap_err().to_string().ends_with("upgrade this node"));
+        assert_eq!(Versions::OURS.agree(up_to(12)), Ok(Version(12)));
+        assert_eq!(up_to(12).agree(Versions::OURS), Ok(Version(12)));
+        assert!(Versions::OURS.agree(up_to(11)).unwrap_err().to_string().ends_with("upgrade the peer"));
+        assert!(up_to(11).agree(Versions::OURS).unwrap_err().to_string().ends_with("upgrade this node"));
     }
 }

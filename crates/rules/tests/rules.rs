@@ -457,3 +457,12 @@ fn an_ignore_with_attributes_turns_triggers_off_only_for_the_requests_that_have_
     }
     assert!(Rules::parse(&format!("{ignore}['still_open']")).unwrap_err().to_string().starts_with("line 1: "));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the fleet's pattern has matched a hidden value")]
+fn known_issue_the_fleets_operation_patterns_match_no_name_that_repeats_a_hidden_value() {
+    let mut judge = with_fleets("redact = ['card']", "[[ignore]]\noperation = 'pay 41*'\ntriggers = ['failed']");
+    let request = [request_with("pay 4111", "card", "4111"), failure("declined")].concat();
+    let fired = judge.span(&header(1, REQUEST), &request, &source("till"), 0);
+    assert!(fired.is_some(), "KNOWN ISSUE: the fleet's pattern has matched a hidden value");
+}

@@ -435,8 +435,8 @@ mod tests {
         };
         assert_eq!(greet_peer(newest + 1, &[newest]).await, Ok(()));
         assert!(greet_peer(newest + 2, &[newest + 1]).await.unwrap_err().ends_with("upgrade this node"));
-        assert_eq!(greet_peer(11, &[10]).await, Ok(()));
-        assert!(greet_peer(10, &[10]).await.unwrap_err().ends_with("upgrade the peer"));
+        assert_eq!(greet_peer(12, &[11]).await, Ok(()));
+        assert!(greet_peer(11, &[10]).await.unwrap_err().ends_with("upgrade the peer"));
         assert!(greet_peer(8, &[]).await.unwrap_err().ends_with("upgrade the peer"));
     }
 

@@ -2,7 +2,6 @@
 
 use std::task::Context;
 
-use backtrail_model::fleet_rules::FleetRules;
 use backtrail_model::{Class, Epoch, HostId, HostStatus, RefusalReason};
 use backtrail_node::throttled;
 use backtrail_wire::frame::Codec;
@@ -193,10 +192,6 @@ impl Host {
         let place = self.agent.link_to(id);
         match event {
             Event::Up => {
-                // A fleet can have no rules while it has a coordinator that does not know them.
-                if self.mesh.links.iter().any(|link| link.id == id && link.version < FleetRules::SINCE) {
-                    self.rules.take_fleets(&FleetRules::default(), &mut self.agent);
-                }
                 self.agent.link_up(now, place);
                 self.agent.output(place).push(ToCoordinator::Memo(self.kept.memo.read()));
             }

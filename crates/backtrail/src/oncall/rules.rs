@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use reqwest::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -105,12 +104,9 @@ async fn await_hosts(client: &Client, mut answer: Value) -> Value {
     answer
 }
 
-/// For `backtrail status`: its lines and a blank one, or nothing. A store node of 0.7.0 knows of no rules.
+/// For `backtrail status`: its lines and a blank one, or nothing.
 pub(super) async fn status(client: &Client, most: usize) -> anyhow::Result<String> {
     let answer = client.get("rules", &[]).await?;
-    if answer.status() == StatusCode::NOT_FOUND {
-        return Ok(String::new());
-    }
     let lines = decode::<Answer>(answer.error_for_status()?).await?.summary(most);
     Ok(if lines.is_empty() { lines } else { lines + "\n" })
 }

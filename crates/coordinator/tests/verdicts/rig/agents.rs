@@ -81,7 +81,7 @@ pub struct Host {
     /// When the oldest late work came that it has yet to see stored.
     pub unstored_ms: Option<u64>,
     pub is_rejected: bool,
-    /// `None` for an agent of 0.7.0.
+    /// `None` for an agent that takes no rules.
     pub rules_serial: Option<u64>,
     pub awaits_rules: bool,
     pub rules_heard: Vec<u64>,
