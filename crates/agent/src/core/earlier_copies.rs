@@ -3,32 +3,49 @@
 //! The judge and the rates remember spans only in memory, and an exporter repeats a batch just when its agent has gone. The pool
 //! outlives the agent, so it is asked for as long as it has records from before the restart.
 
-use std::collections::BTreeMap;
-
 use backtrail_model::TraceId;
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, flag};
+use backtrail_model::work::step;
 use backtrail_rules::record_has_failed;
 
-use super::Agent;
 use super::templates::span_of;
+use super::{Agent, Map};
 
 /// Finding the pool's oldest record looks at every block, so it is done this seldom.
 const CHECK_MS: u64 = 1_000;
+/// A trace whose reading takes more extents and spans than this is read only once. An SDK exports spans as they end, so
+/// traces alternate.
+const MOST_READ_AGAIN: usize = 16;
+
+/// A span's [`key`], and its end with whether it failed in the lowest bit. A trace's are in order.
+type EarlierCopy = (u64, u64);
 
 #[derive(Default)]
 pub struct EarlierCopies {
     /// The time of the pool's last record at the restart, until that is evicted.
     pub until_ms: Option<u64>,
     next_check_ms: u64,
-    /// The trace that was read last, since a trace's spans come together.
-    trace: TraceId,
-    /// Its spans by ID, start and whether they are a visit's own: the latest end, and whether that copy failed.
-    spans: BTreeMap<(u64, u64, bool), (u64, bool)>,
+    /// The small trace that was read last.
+    last: (TraceId, Box<[EarlierCopy]>),
+    /// The other traces that have been read. They take at most 16 bytes for each span that the pool had at the restart.
+    large: Map<TraceId, Box<[EarlierCopy]>>,
 }
 
-fn key(header: &Header, head: &SpanHead<'_>) -> (u64, u64, bool) {
-    (head.id, head.start_unix_ns, header.flags & flag::TOP != 0)
+impl EarlierCopies {
+    fn of(&self, trace: TraceId) -> Option<&[EarlierCopy]> {
+        if self.last.0 == trace { Some(&self.last.1) } else { self.large.get(&trace).map(|copies| &**copies) }
+    }
+}
+
+/// A hash of the span's ID, its start and whether it is a visit's own.
+fn key(header: &Header, head: &SpanHead<'_>) -> u64 {
+    TraceId::from(u128::from(head.id) << 64 | u128::from(head.start_unix_ns)).spread((header.flags & flag::TOP).into())
+}
+
+/// The greater of two copies' outcomes is the one that counts.
+fn outcome(header: &Header, head: &SpanHead<'_>, span: &[u8]) -> u64 {
+    head.end_unix_ns << 1 | u64::from(record_has_failed(header.flags, span))
 }
 
 impl Agent {
@@ -40,42 +57,48 @@ impl Agent {
 
     #[cold]
     fn find_copy(&mut self, header: &Header, span: &[u8]) -> bool {
-        if self.earlier_copies.trace != header.trace {
+        if self.now.ms >= self.earlier_copies.next_check_ms {
+            self.earlier_copies.next_check_ms = self.now.ms + CHECK_MS;
+            if self.pool.log.oldest_ms().is_none_or(|oldest_ms| Some(oldest_ms) > self.earlier_copies.until_ms) {
+                self.earlier_copies = EarlierCopies::default();
+                return false;
+            }
+        }
+        if self.earlier_copies.of(header.trace).is_none() {
             self.read_earlier_copies(header.trace);
         }
-        if self.earlier_copies.spans.is_empty() {
-            return false;
-        }
+        let Some(copies @ [_, ..]) = self.earlier_copies.of(header.trace) else { return false };
         let head = SpanHead::scan_timing(span);
-        let Some(&(end_unix_ns, has_failed)) = self.earlier_copies.spans.get(&key(header, &head)) else { return false };
-        let is_news = head.end_unix_ns > end_unix_ns
-            || head.end_unix_ns == end_unix_ns && !has_failed && record_has_failed(header.flags, span);
+        let key = key(header, &head);
+        let up_to_own = &copies[..copies.partition_point(|&(other, _)| other <= key)];
+        let Some(&(_, earlier)) = up_to_own.last().filter(|&&(other, _)| other == key) else { return false };
+        let is_news = outcome(header, &head, span) > earlier;
         if is_news && header.flags & flag::TOP != 0 {
-            self.rates.recall_copy(header.trace, &SpanHead { end_unix_ns, ..head }, has_failed);
+            self.rates.recall_copy(header.trace, &SpanHead { end_unix_ns: earlier >> 1, ..head }, earlier & 1 != 0);
         }
         !is_news
     }
 
     fn read_earlier_copies(&mut self, trace: TraceId) {
-        let (pool, EarlierCopies { until_ms, next_check_ms, trace: last, spans }) =
-            (&mut self.pool, &mut self.earlier_copies);
-        if self.now.ms >= *next_check_ms {
-            *next_check_ms = self.now.ms + CHECK_MS;
-            until_ms.take_if(|until_ms| pool.log.oldest_ms().is_none_or(|oldest_ms| oldest_ms > *until_ms));
-        }
-        *last = trace;
-        spans.clear();
-        let extents = pool.log.extents(self.settings.key.hash(trace));
-        for extent in Vec::from_iter(extents.filter(|&extent| Some(pool.log.extent_ms(extent)) <= *until_ms)) {
-            for (record, _) in pool.log.read(&pool.memory, extent, trace) {
+        let (pool, EarlierCopies { until_ms, last, large, .. }) = (&mut self.pool, &mut self.earlier_copies);
+        let (extents, mut copies) = (Vec::from_iter(pool.log.extents(self.settings.key.hash(trace))), Vec::new());
+        for &extent in extents.iter().inspect(step) {
+            if Some(pool.log.extent_ms(extent)) > *until_ms {
+                continue;
+            }
+            for (record, _) in pool.log.read(&pool.memory, extent, trace).inspect(step) {
                 if record.header.flags & flag::REPEATABLE != 0
                     && let Some(span) = span_of(&self.templates, record.body)
                 {
                     let head = SpanHead::scan_timing(&span);
-                    let latest = spans.entry(key(&record.header, &head)).or_default();
-                    *latest = (head.end_unix_ns, record_has_failed(record.header.flags, &span)).max(*latest);
+                    copies.push((key(&record.header, &head), outcome(&record.header, &head, &span)));
                 }
             }
+        }
+        copies.sort_unstable();
+        match extents.len() + copies.len() > MOST_READ_AGAIN {
+            true => drop(large.insert(trace, copies.into())),
+            false => *last = (trace, copies.into()),
         }
     }
 }

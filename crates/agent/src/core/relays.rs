@@ -9,7 +9,7 @@ mod ancestry;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use ancestry::{Above, Ancestry};
+use ancestry::{Above, Ancestries, Ancestry};
 use backtrail_model::ending::Ending;
 use backtrail_model::outcome::KIND_CLIENT;
 use backtrail_model::proto::SpanHead;
@@ -76,6 +76,7 @@ pub struct Relays {
     sidecars: BTreeSet<Text>,
     /// The services that have exported the parent of one of their own unmarked client spans, and so are applications.
     applications: BTreeSet<Text>,
+    ancestries: Ancestries,
     /// Those that waited before this agent started have been read from the pool.
     pub are_recalled: bool,
 }
@@ -137,6 +138,7 @@ impl Agent {
     }
 
     pub(super) fn settle_relays(&mut self) {
+        self.relays.ancestries.forget_idle(self.now.ms);
         if self.relays_deadline_ms().is_none_or(|due_ms| self.now.ms < due_ms) && self.relays.bytes <= MOST_BYTES {
             return;
         }
@@ -160,6 +162,7 @@ impl Agent {
         let (mut others, mut ancestry) = (Vec::new(), Ancestry::default());
         for relay in due {
             if ancestry.trace != relay.header.trace {
+                self.relays.ancestries.keep(ancestry);
                 ancestry = self.ancestry(relay.header.trace);
             }
             let caller = ancestry.source_of(relay.parent).and_then(|number| self.sources.get(number));
@@ -180,6 +183,7 @@ impl Agent {
                 standing => others.push((relay, above, standing)),
             }
         }
+        self.relays.ancestries.keep(ancestry);
         others.sort_by_key(|(relay, ..)| relay.came_ms);
         for (mut relay, above, standing) in others {
             let service = &relay.source.service;

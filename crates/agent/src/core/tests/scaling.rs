@@ -1,8 +1,9 @@
 //! The agent's work on one large trace follows its size. Each test counts steps at one size and at ten times that.
 
-use backtrail_model::record::flag;
+use backtrail_model::record::{LOOSE_VISIT, flag};
 use backtrail_model::work::steps_of;
 
+use super::relays::{EXPORTED, export, quote};
 use super::*;
 
 const TASKS: u64 = 1_000;
@@ -86,6 +87,39 @@ fn new_sources_beside_a_pinned_trace_that_grows() {
                 let sources = &[Source { resource: vec![round as u8; 300 << 10], ..source("pod") }];
                 rig.agent.ingest(rig.now, &Batch { sources, ..Batch::new(Feed::Exporter { delay_ms: 1 }) });
             }
+        })
+    });
+}
+
+/// A stock SDK's client span of the job in trace 1, which does not say where its parent is.
+fn jobs_call(number: u64) -> Vec<u8> {
+    record(1, LOOSE_VISIT, flag::AUTOMATIC | flag::REPEATABLE, Body::Span(&quote(10 + number, 3, 7, &[])))
+}
+
+#[test]
+fn a_long_jobs_spans_among_others_after_a_restart() {
+    assert_linear(|tasks| {
+        let mut rig = Rig::new(POOL_BYTES);
+        export(&mut rig, &Vec::from_iter((0..tasks).map(jobs_call)));
+        rig.wait(30_000);
+        let mut rig = rig.restart();
+        let served = |trace| record(trace, LOOSE_VISIT, EXPORTED, Body::Span(&quote(2, 2, 0, &[])));
+        let later = Vec::from_iter((tasks..tasks + tasks / 20).flat_map(|number| [jobs_call(number), served(number)]));
+        steps_of(|| export(&mut rig, &later))
+    });
+}
+
+#[test]
+fn a_long_jobs_calls_that_may_be_a_proxys() {
+    assert_linear(|tasks| {
+        let mut rig = Rig::new(POOL_BYTES);
+        export(&mut rig, &Vec::from_iter((0..2 * tasks).map(jobs_call)));
+        steps_of(|| {
+            for number in 2 * tasks..2 * tasks + tasks / 100 {
+                export(&mut rig, &[jobs_call(number)]);
+                rig.wait(250);
+            }
+            rig.wait(30_000);
         })
     });
 }
