@@ -88,7 +88,7 @@ impl<'a> Group<'a> {
     }
 }
 
-fn repeated(fields: Fields<'_>, number: u32) -> impl Iterator<Item = &[u8]> {
+pub fn repeated(fields: Fields<'_>, number: u32) -> impl Iterator<Item = &[u8]> {
     fields.filter_map(move |field| match field {
         (found, Value::Bytes(bytes)) if found == number => Some(bytes),
         _ => None,

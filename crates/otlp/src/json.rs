@@ -1,13 +1,13 @@
 //! OTLP/JSON to protobuf, in one pass and without a tree.
 //!
 //! It takes all that exporters are known to send: 64-bit numbers as strings or numbers, hex in either case, enums
-//! by name, nulls, unknown fields, snake_case keys, and text that is not UTF-8.
+//! by full or short name, nulls, unknown fields, snake_case keys, and text that is not UTF-8.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-use backtrail_model::proto::{Value, write_field};
-use backtrail_model::schema::{Field, MAX_DEPTH, Message, REQUEST, SPAN, Type};
+use backtrail_model::proto::{Fields, Value, write_field};
+use backtrail_model::schema::{Field, MAX_DEPTH, Message, OLD_SCOPE_SPANS, REQUEST, SPAN, Type};
 use base64::Engine;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use serde::Deserialize;
@@ -15,6 +15,7 @@ use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, Seq
 use serde_json::value::RawValue;
 
 use crate::canonical::nested;
+use crate::export::repeated;
 use crate::failure::Failure;
 
 const BASE64: GeneralPurpose = GeneralPurpose::new(
@@ -31,10 +32,26 @@ pub const BAD_SPAN: &[u8] = &[0xfe];
 /// Returns an `ExportTraceServiceRequest` whose fields are in the order of the JSON.
 pub fn to_protobuf(json: &[u8]) -> Result<Vec<u8>, Failure> {
     // A parse cannot go on after a bad value, so a request that has one is read again, span by span.
-    message_to_protobuf(&REQUEST, json).or_else(|_| {
+    let request = message_to_protobuf(&REQUEST, json).or_else(|_| {
         let (text, mut out) = (String::from_utf8_lossy(json), Vec::new());
         read(text.as_bytes(), Object { schema: &REQUEST, depth: 0, isolates_spans: true, out: &mut out }).map(|()| out)
-    })
+    })?;
+    // OTLP has unknown fields ignored, but a sender whose every span lies under one must hear of it.
+    if !has_spans(&request) && names_a_span(json) {
+        return Err(Failure::BadJson("its spans must be in resourceSpans[].scopeSpans[].spans[]".into()));
+    }
+    Ok(request)
+}
+
+fn has_spans(request: &[u8]) -> bool {
+    let children = |bytes, number| repeated(Fields::new(bytes), number);
+    let mut scopes = children(request, 1).flat_map(|it| children(it, 2).chain(children(it, OLD_SCOPE_SPANS)));
+    scopes.any(|scope| children(scope, 2).next().is_some())
+}
+
+fn names_a_span(json: &[u8]) -> bool {
+    let has = |key: &[u8]| json.windows(key.len()).any(|text| text.eq_ignore_ascii_case(key));
+    has(b"\"spanId\"") || has(b"\"span_id\"")
 }
 
 /// The same for any one message, which fails as a whole.
@@ -273,7 +290,12 @@ impl<'de> Visitor<'de> for Member<'_> {
     fn visit_str<E: Error>(self, text: &str) -> Result<(), E> {
         match (self.field.of, text.parse::<i128>()) {
             (Type::Enum(names), Err(_)) => {
-                self.integer(names.iter().position(|name| *name == text).unwrap_or_default() as i128)
+                // `ERROR` stands for `STATUS_CODE_ERROR`. A guess at any other name could hide a failure.
+                let is_named = |name: &&str| {
+                    name.rsplit('_').take(1).chain([*name]).any(|spelling| spelling.eq_ignore_ascii_case(text))
+                };
+                let number = names.iter().position(is_named).or(text.is_empty().then_some(0));
+                self.write(number.map(|number| Value::Varint(number as u64)))
             }
             (Type::Double, _) | (_, Err(_)) => match text.parse() {
                 Ok(number) => self.visit_f64(number),

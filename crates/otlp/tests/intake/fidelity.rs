@@ -296,3 +296,23 @@ async fn a_spans_type_arrives_by_both_encodings() {
     intake.post(&[JSON], EVERYTHING_JSON.replace(r#""flags": 769"#, r#""type": "http.server.request""#)).await;
     assert!(only_span(&intake.take_records()).ends_with(&field));
 }
+
+#[tokio::test]
+async fn json_that_strays_from_otlp_is_read_as_meant_or_refused() {
+    let intake = Harness::start().await;
+    let body = |outer: &str, kind: &str, code: &str| {
+        let span = serde_json::json!({"traceId": "ab".repeat(16), "spanId": "cd".repeat(8), "kind": kind, "status": {"code": code}});
+        serde_json::json!({outer: [{"scopeSpans": [{"spans": [span]}]}]}).to_string()
+    };
+    for (kind, code) in [("SERVER", "ERROR"), ("Server", "Error"), ("span_kind_server", "STATUS_CODE_ERROR")] {
+        assert_eq!(&intake.post(&[JSON], body("resourceSpans", kind, code)).await.body[..], b"{}");
+        let span = Span::decode(&only_span(&intake.take_records())[..]).unwrap();
+        assert_eq!((span.kind, span.status.unwrap().code), (2, 2), "{kind}, {code}");
+    }
+    for (outer, code, status, told) in
+        [("resourceSpans", "FAILED", 200, "rejectedSpans"), ("batches", "ERROR", 400, "resourceSpans[]")]
+    {
+        let answer = intake.post(&[JSON], body(outer, "SERVER", code)).await;
+        assert!(answer.status == status && String::from_utf8_lossy(&answer.body).contains(told), "{outer}, {code}");
+    }
+}
