@@ -14,6 +14,7 @@
 //! Under different masks values cannot be compared, so a frame has as many spans as the mask that shows the most.
 //! For example, two spans that differ in one attribute, and are each sent again after another is redacted, are two.
 //!
+//! The names that an agent adds for a pod are in no part, since a copy may come before the agent knows the pod.
 //! An identity is made from the bytes that leave the host, so it tells nothing of a redacted value.
 
 use foldhash::{HashMap, HashSet};
@@ -22,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Source;
 use crate::conceal::has_alias;
+use crate::origin::is_pods_name;
 use crate::proto::{Fields, Value, repeated};
 
 /// What stands for a redacted value or status message.
@@ -68,6 +70,7 @@ impl Identifier {
     pub fn new(source: &Source) -> Self {
         let mut hashes = Self::default();
         hashes.add_fields(&source.resource, |hashes, field| match field {
+            (1, Value::Bytes(pair)) if is_pods_name(pair) => {}
             (1, Value::Bytes(pair)) => {
                 let (key, value) = split_pair(pair);
                 let is_agents = key == b"host.name" && repeated(value, 1).eq([source.host.as_bytes()]);

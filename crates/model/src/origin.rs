@@ -24,6 +24,12 @@ const LANGUAGE_KEY: &str = "telemetry.sdk.language";
 /// [`Source::host`] inside an agent, for a source whose `host.name` is known to be of that machine or of a container on it.
 pub const THIS_MACHINE: &str = "localhost";
 
+/// Whether this `KeyValue` of a resource is from [`Source::add_pods_name`].
+pub fn is_pods_name(pair: &[u8]) -> bool {
+    let mut parts = Fields::new(pair);
+    matches!((parts.next(), parts.next()), (Some((2, _)), Some((1, Value::Bytes(key)))) if key.starts_with(b"k8s."))
+}
+
 impl Source {
     /// The value of one of the resource's attributes.
     pub fn text(&self, key: &str) -> Option<&str> {
@@ -33,6 +39,16 @@ impl Source {
 
     /// Gives the resource an attribute, unless it has that key.
     pub fn add_text(&mut self, key: &str, text: &str) {
+        self.add_attribute(key, text, false);
+    }
+
+    /// The same for a name that the agent has looked up, and that a span's other copies may lack. The pair has its value
+    /// before its key, which no reader of OTLP minds, and by which [`is_pods_name`] knows it.
+    pub fn add_pods_name(&mut self, key: &str, text: &str) {
+        self.add_attribute(key, text, true);
+    }
+
+    fn add_attribute(&mut self, key: &str, text: &str, has_value_first: bool) {
         let key = Value::Bytes(key.as_bytes());
         let has_key =
             |field| matches!(field, (1, Value::Bytes(pair)) if Fields::new(pair).any(|part| part == (1, key)));
@@ -44,8 +60,9 @@ impl Source {
         let end = self.resource.len() - fields.rest().len();
         let (mut value, mut pair, mut attribute) = (Vec::new(), Vec::new(), Vec::new());
         write_field(&mut value, 1, Value::Bytes(text.as_bytes()));
-        write_field(&mut pair, 1, key);
-        write_field(&mut pair, 2, Value::Bytes(&value));
+        let mut parts = [(1, key), (2, Value::Bytes(&value))];
+        parts.rotate_left(has_value_first.into());
+        parts.into_iter().for_each(|(number, part)| write_field(&mut pair, number, part));
         write_field(&mut attribute, 1, Value::Bytes(&pair));
         self.resource.splice(end..end, attribute);
     }

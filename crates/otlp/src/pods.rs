@@ -74,9 +74,9 @@ impl Pods {
         let name = own.or_else(|| source.text("host.name")).filter(is_unique);
         let by_address = peer.and_then(|peer| only(&|pod| pod.addresses.contains(&peer)));
         let Some(pod) = by_address.or_else(|| only(&|pod| Some(&*pod.name) == name)) else { return };
-        source.add_text(POD_KEY, &pod.name);
-        source.add_text(NAMESPACE_KEY, &pod.namespace);
-        pod.workload.iter().for_each(|(key, name)| source.add_text(key, name));
+        source.add_pods_name(POD_KEY, &pod.name);
+        source.add_pods_name(NAMESPACE_KEY, &pod.namespace);
+        pod.workload.iter().for_each(|(key, name)| source.add_pods_name(key, name));
     }
 }
 
@@ -120,6 +120,22 @@ mod tests {
         for (exporter, address, resource, expected) in cases {
             assert_eq!(namespace(&pods, exporter, address, resource).as_deref(), expected, "{exporter:?} {resource:?}");
         }
+    }
+
+    #[test]
+    fn a_span_that_is_sent_before_and_after_its_pod_is_known_is_one_span() {
+        use backtrail_model::identity::Identifier;
+        let pods = Pods::default();
+        let exported = || {
+            let mut source = Source::default();
+            source.add_text("service.name", "rates");
+            pods.name(&mut source, Exporter::Sdk, Some([10, 0, 0, 1].into()));
+            source.add_text("host.name", "node-1");
+            (source.text(POD_KEY).is_some(), Identifier::new(&source).identify(&[]))
+        };
+        let (_, identity) = exported();
+        add(&pods, "shop", GENERATED, 1, false, Instant::now());
+        assert_eq!(exported(), (true, identity));
     }
 
     #[test]

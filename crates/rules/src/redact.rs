@@ -559,9 +559,11 @@ impl<'a> Search<'a> {
             field::KEY,
             Value::Bytes(self.rewrite_text(key, Message::Key).as_deref().unwrap_or(key)),
         );
+        let key_len = pair.len();
         if !self.mark.is_empty() {
             write_field(&mut pair, field::VALUE, Value::Bytes(&self.mark));
         }
+        pair.rotate_left(if backtrail_model::origin::is_pods_name(bytes) { key_len } else { 0 });
         Some(pair)
     }
 

@@ -69,12 +69,15 @@ impl Redactor {
         }
     }
 
-    /// Only a `KeyValue` that has one key and then one value can pass.
+    /// Only a `KeyValue` that has one key and one value can pass.
     #[inline]
     fn passes_pair(&self, pair: &[u8]) -> bool {
         let mut parts = Fields::new(pair);
-        let Some((field::KEY, Value::Bytes(key))) = parts.next() else { return false };
-        let Some((field::VALUE, Value::Bytes(value))) = parts.next() else { return false };
+        let (key, value) = match (parts.next(), parts.next()) {
+            (Some((field::KEY, Value::Bytes(key))), Some((field::VALUE, Value::Bytes(value))))
+            | (Some((field::VALUE, Value::Bytes(value))), Some((field::KEY, Value::Bytes(key)))) => (key, value),
+            _ => return false,
+        };
         let mut values = Fields::new(value);
         let Some((number, value)) = values.next() else { return false };
         let content = if let Value::Bytes(content) = value { content } else { &[] };
