@@ -5,6 +5,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'backtrail_agent_triggers_refused_total{class="manual", reason="not_found"}', values: 0+1x30}
+      - {series: 'backtrail_agent_triggers_refused_total{class="error", reason="unproven"}', values: 0+1x30}
+      - {series: 'backtrail_store_ledger_refused_triggers{class="slow", reason="unproven"}', values: 0+1x30}
       - {series: 'backtrail_agent_triggers_refused_total{class="error", reason="overload"}', values: 7+0x30}
       - {series: 'backtrail_agent_triggers_pending', values: 3+0x30}
       - {series: 'backtrail_coordinator_revisions_total{verdict="complete"}', values: 0+100x30}

@@ -4,15 +4,15 @@ groups:
     rules:
       - alert: BacktrailErrorsRefused
         expr: >-
-          sum by (reason) (increase(backtrail_agent_triggers_refused_total{class!="slow", reason!="not_found"}[5m])) > 0
-          or max by (reason) (backtrail_store_ledger_refused_triggers{class!="slow", reason!="not_found"}
+          sum by (reason) (increase(backtrail_agent_triggers_refused_total{class!="slow", reason!~"not_found|unproven"}[5m])) > 0
+          or max by (reason) (backtrail_store_ledger_refused_triggers{class!="slow", reason!~"not_found|unproven"}
           - min_over_time(backtrail_store_ledger_refused_triggers[5m])) > 0
         labels: {severity: page}
         annotations: {summary: "Traces of failed or undecided requests are being refused ({{ $labels.reason }})."}
       - alert: BacktrailSlowRefused
         expr: >-
-          sum by (reason) (increase(backtrail_agent_triggers_refused_total{class="slow", reason!="not_found"}[5m])) > 0
-          or max by (reason) (backtrail_store_ledger_refused_triggers{class="slow", reason!="not_found"}
+          sum by (reason) (increase(backtrail_agent_triggers_refused_total{class="slow", reason!~"not_found|unproven"}[5m])) > 0
+          or max by (reason) (backtrail_store_ledger_refused_triggers{class="slow", reason!~"not_found|unproven"}
           - min_over_time(backtrail_store_ledger_refused_triggers[5m])) > 0
         for: 10m
         labels: {severity: ticket}

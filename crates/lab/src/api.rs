@@ -70,6 +70,7 @@ pub struct Head {
     pub complete: bool,
     pub gaps: Vec<Gap>,
     pub doubt: Option<String>,
+    pub class: String,
     pub state: String,
     pub reason: Option<String>,
 }

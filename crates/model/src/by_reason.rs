@@ -1,7 +1,7 @@
 //! The stored form of a count for each [`RefusalReason`].
 //!
-//! Stores and pools hold rows of seven counts with no length before them. A row that needs the later reasons begins with
-//! [`LONG_ROW`], which no count reaches, and then has them all.
+//! Stores and pools hold rows of seven counts with no length before them. A row that needs later reasons begins with
+//! a mark that no count reaches, and that gives its length.
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
@@ -10,7 +10,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::RefusalReason;
 
 const SHORT_ROW_LEN: usize = 7;
-const LONG_ROW: u64 = u64::MAX;
+/// Each mark, with the number of counts after it. Only a cluster of version 13 or later needs the second.
+const LONG_ROWS: [(u64, usize); 2] = [(u64::MAX, 8), (u64::MAX - 1, 9)];
 
 type Row = [u64; RefusalReason::ALL.len()];
 
@@ -19,12 +20,17 @@ type Row = [u64; RefusalReason::ALL.len()];
 pub struct ByReason(#[serde(with = "self")] pub Row);
 
 pub(crate) fn serialize<S: Serializer>(row: &Row, serializer: S) -> Result<S::Ok, S::Error> {
-    let (short, later) = row.split_at(SHORT_ROW_LEN);
-    let is_short = row[0] != LONG_ROW && later.iter().all(|&count| count == 0);
-    let (mark, counts) = if is_short { (&[][..], short) } else { (&[LONG_ROW][..], &row[..]) };
-    let mut tuple = serializer.serialize_tuple(mark.len() + counts.len())?;
+    let fits = |len: usize| row[len..].iter().all(|&count| count == 0);
+    let is_short = long_len(row[0]).is_none() && fits(SHORT_ROW_LEN);
+    let (mark, len) = LONG_ROWS.into_iter().find(|&(_, len)| !is_short && fits(len)).unzip();
+    let counts = &row[..len.unwrap_or(SHORT_ROW_LEN)];
+    let mut tuple = serializer.serialize_tuple(mark.iter().len() + counts.len())?;
     mark.iter().chain(counts).try_for_each(|count| tuple.serialize_element(count))?;
     tuple.end()
+}
+
+fn long_len(first: u64) -> Option<usize> {
+    LONG_ROWS.into_iter().find(|&(mark, _)| mark == first).map(|(_, len)| len)
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Row, D::Error> {
@@ -44,8 +50,8 @@ impl<'de> Visitor<'de> for RowVisitor {
         let mut next = || counts.next_element::<u64>()?.ok_or_else(|| A::Error::custom("too few counts"));
         let mut row = Row::default();
         row[0] = next()?;
-        let unread = if row[0] == LONG_ROW { &mut row[..] } else { &mut row[1..SHORT_ROW_LEN] };
-        for count in unread {
+        let unread = long_len(row[0]).map_or(1..SHORT_ROW_LEN, |len| 0..len);
+        for count in &mut row[unread] {
             *count = next()?;
         }
         Ok(row)
@@ -55,9 +61,11 @@ impl<'de> Visitor<'de> for RowVisitor {
 #[test]
 fn a_row_of_seven_is_read_and_written_as_it_always_was_and_a_longer_one_survives() {
     let seven = postcard::to_stdvec(&([1_u64, 2, 3, 4, 5, 6, 7], 9_u8)).unwrap();
-    let row = (ByReason([1, 2, 3, 4, 5, 6, 7, 0]), 9_u8);
+    let row = (ByReason([1, 2, 3, 4, 5, 6, 7, 0, 0]), 9_u8);
     assert_eq!((postcard::from_bytes(&seven), postcard::to_stdvec(&row).unwrap()), (Ok(row), seven));
-    for counts in [[1, 2, 3, 4, 5, 6, 7, 8], [u64::MAX, 0, 0, 0, 0, 0, 0, 0]] {
+    let eight = postcard::to_stdvec(&(u64::MAX, [1_u64, 2, 3, 4, 5, 6, 7, 8])).unwrap();
+    assert_eq!(postcard::to_stdvec(&ByReason([1, 2, 3, 4, 5, 6, 7, 8, 0])).unwrap(), eight);
+    for counts in [[1, 2, 3, 4, 5, 6, 7, 8, 0], [1, 2, 3, 4, 5, 6, 7, 0, 9], [u64::MAX - 1, 0, 0, 0, 0, 0, 0, 0, 0]] {
         let row = (ByReason(counts), 9_u8);
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&row).unwrap()), Ok(row));
     }

@@ -215,10 +215,12 @@ pub enum RefusalReason {
     TooLarge,
     /// No host that answered holds the trace, and some host stayed silent.
     Unreachable,
+    /// A stock SDK's trigger, whose request was presumed healthy with no proof. Versions before 13 lack it.
+    Unproven,
 }
 
 impl RefusalReason {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Overload,
         Self::PinSpace,
         Self::LaneFull,
@@ -227,11 +229,21 @@ impl RefusalReason {
         Self::NotFound,
         Self::TooLarge,
         Self::Unreachable,
+        Self::Unproven,
     ];
 
     pub fn name(self) -> &'static str {
-        ["overload", "pin_space", "lane_full", "store_full", "origin_lost", "not_found", "too_large", "unreachable"]
-            [self as usize]
+        [
+            "overload",
+            "pin_space",
+            "lane_full",
+            "store_full",
+            "origin_lost",
+            "not_found",
+            "too_large",
+            "unreachable",
+            "unproven",
+        ][self as usize]
     }
 }
 
@@ -314,6 +326,9 @@ pub struct Counts {
     /// Triggers of stock SDKs' spans whose requests were shown to be healthy. They are not in `fired`.
     #[serde(default, with = "crate::version::Since::<12>")]
     pub dismissed: u64,
+    /// Such triggers that await their findings. They are in `fired` only once their origin is lost.
+    #[serde(default, with = "crate::version::Since::<13>")]
+    pub held: u64,
 }
 
 impl Counts {

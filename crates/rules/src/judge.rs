@@ -379,13 +379,21 @@ impl Judge {
         }
     }
 
-    /// Takes one coordinator's answer, and returns the requests that have turned out to be slow.
-    pub fn set_thresholds(&mut self, thresholds: Vec<Threshold>, now_ms: u64) -> Vec<(TraceId, Cause)> {
+    /// Takes one coordinator's answer, and returns the requests that have turned out to be slow, each with when it came.
+    pub fn set_thresholds(&mut self, thresholds: Vec<Threshold>, now_ms: u64) -> Vec<(TraceId, Cause, u64)> {
         let mut slow = Vec::new();
-        self.timings.set_thresholds(thresholds, now_ms, |early::Request { trace, service, operation, .. }, slow_ns| {
-            let (rule, service, operation) = (SLOW_RULE.into(), service.clone(), operation.clone());
-            slow.push((*trace, Cause { rule, service, operation, threshold_ns: Some(slow_ns), ..Cause::default() }));
-        });
+        self.timings.set_thresholds(
+            thresholds,
+            now_ms,
+            |early::Request { trace, service, operation, came_ms, .. }, slow_ns| {
+                let (rule, service, operation) = (SLOW_RULE.into(), service.clone(), operation.clone());
+                slow.push((
+                    *trace,
+                    Cause { rule, service, operation, threshold_ns: Some(slow_ns), ..Cause::default() },
+                    *came_ms,
+                ));
+            },
+        );
         slow
     }
 }

@@ -12,7 +12,7 @@
 //!
 //! An agent sends these only on a link that has told it of [`VERSION`], and a coordinator only after [`FromHost::Ready`].
 
-use backtrail_model::version::Version;
+use backtrail_model::version::{Since, Version};
 use backtrail_model::{Class, ClusterKey, RuleTag, TraceId};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,10 @@ use crate::fingerprints::Fingerprints;
 
 /// The cluster version from which triggers are dismissed.
 pub const VERSION: Version = Version(12);
-/// A coordinator that is not behind has answered a [`Suspect`] this long after its span reached the agent.
+/// The cluster version from which presumed triggers are counted as refused, and looks wait for late exports.
+pub const PRESUMING_VERSION: Version = Version(13);
+/// A coordinator that is not behind has answered a [`Suspect`] this long after its span reached the agent, plus its
+/// [`Standing::late_ms`].
 pub const ANSWERED_MS: u64 = 7_600;
 /// A request is in a [`FromHost::Census`] at most this long after its span reached the agent.
 pub const CENSUS_MS: u64 = 1_000;
@@ -90,6 +93,9 @@ pub struct Standing {
     pub run: u64,
     pub oldest: u64,
     pub newest: u64,
+    /// How much later than usual it looks, since the fleet has a long export delay.
+    #[serde(default, with = "Since::<13>")]
+    pub late_ms: u64,
 }
 
 /// A 5-byte hash of a span's ID, or zero for none. No ID of a request that has fired nothing leaves its host.
@@ -120,6 +126,17 @@ pub struct Suspect {
     pub is_usually_inner: bool,
     /// It takes a message from a queue.
     pub is_message: bool,
+    #[serde(default, with = "Since::<13>")]
+    pub own: OwnSpan,
+}
+
+/// What a coordinator needs of a suspect's span besides its parent. Each field is zero if it is not known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnSpan {
+    /// Only a server's. In Zipkin's model, the call to it has the same.
+    pub id: SpanKey,
+    /// As [`Step::ended`].
+    pub ended: u64,
 }
 
 /// Enough for the coordinator to store the trace if the agent is lost.
@@ -166,10 +183,16 @@ impl Step {
     /// Marks a call that ended after its request, which therefore did not wait for it. The two share a clock.
     pub fn compare_with(&mut self, request: &Self) {
         let ended = std::mem::take(&mut self.ended);
-        let is_later = (ended.wrapping_sub(request.ended) << (u64::BITS - Self::CLOCK_BITS)).cast_signed() > 0;
-        if ended != 0 && request.ended != 0 && is_later {
+        if request.is_outlasted(ended, 0) {
             self.marks = self.marks & !mark::SAW_FAILURE | mark::UNAWAITED;
         }
+    }
+
+    /// Whether `ended` is over `margin_us` after this span's end, and both are known.
+    pub fn is_outlasted(&self, ended: u64, margin_us: i64) -> bool {
+        let unused_bits = u64::BITS - Self::CLOCK_BITS;
+        let later_us = (ended.wrapping_sub(self.ended) << unused_bits).cast_signed() >> unused_bits;
+        ended != 0 && self.ended != 0 && later_us > margin_us
     }
 
     pub fn is_uncompared_call(&self) -> bool {
@@ -194,6 +217,8 @@ pub mod mark {
     pub const CALLED_FROM_OUTSIDE: u8 = 32;
     /// A call or an inner span that failed while its request waited.
     pub const SAW_FAILURE: u8 = 64;
+    /// A browser's or a phone's call, which comes from outside the fleet.
+    pub const DEVICE: u8 = 128;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,13 +227,16 @@ pub struct Finding {
     pub health: Health,
     /// `None` if a host that may have the parent has not said.
     pub position: Option<Position>,
+    /// The request is [`Health::Healthy`] only by a belief that its own trace does not prove.
+    #[serde(default, with = "Since::<13>")]
+    pub is_presumed: bool,
 }
 
 /// What the spans above a suspect show of its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Health {
     /// An unbroken chain leads to the topmost request in the fleet, which was answered. For an error, some caller on
-    /// it has also seen a failure. Only this dismisses a trigger.
+    /// it has also seen a failure. Only this dismisses a trigger, unless it [is presumed](Finding::is_presumed).
     Healthy,
     Unwell,
     /// The chain is broken, or the suspect is the topmost request itself.
@@ -222,6 +250,6 @@ pub enum Position {
     Inner,
     /// Its parent is in the fleet, and no request is known to wait for it.
     Called,
-    /// No host has its parent.
+    /// No host has its parent, or that is a device's call.
     Outside,
 }

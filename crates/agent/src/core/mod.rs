@@ -379,8 +379,8 @@ impl Agent {
             ToAgent::ForgetStay(id) => self.reports.stays.forget(id),
             ToAgent::ClearService(service) => self.clear_service(&service),
             ToAgent::Thresholds(thresholds) => {
-                for (trace, cause) in self.judge.set_thresholds(thresholds, now.ms) {
-                    self.raise_slow(trace, cause);
+                for (trace, cause, came_ms) in self.judge.set_thresholds(thresholds, now.ms) {
+                    self.raise_slow(trace, cause, came_ms);
                 }
             }
             ToAgent::Counted { refusals } => self.forget_refusals(refusals),

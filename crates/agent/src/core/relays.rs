@@ -217,6 +217,10 @@ impl Agent {
         match self.sources.get(header.source) {
             _ if standing == Standing::LikelyCall => {}
             Some(held) if held.generation == relay.generation => {
+                // The last agent may have counted it too.
+                if relay.came_ms < self.links.started_ms {
+                    self.rates.doubt();
+                }
                 self.count_request(&header, Body::Span(span), header.source, &[]);
             }
             _ => self.rates.doubt(),
@@ -234,8 +238,9 @@ impl Standing {
     fn by_ancestors(relay: &Relay, above: Above, caller: Option<&Source>) -> Option<Self> {
         Some(match above {
             Above::Nothing => return None,
-            Above::Request => Self::Call,
+            // A browser's spans can lie under the request for its page.
             _ if caller.is_some_and(Source::is_a_devices) => Self::Request,
+            Above::Request => Self::Call,
             _ if proxy::is_sidecars(&relay.span) => Self::Call,
             Above::Root if proxy::is_gateways(&relay.span) => Self::Request,
             Above::Break if proxy::is_gateways(&relay.span) => Self::LikelyRequest,

@@ -84,7 +84,7 @@ impl Agent {
     pub(crate) fn counts(&self) -> HostStatus {
         HostStatus {
             sequence: self.totals.status_sequence,
-            ledger: self.totals.ledger,
+            ledger: self.ledger_with_held(),
             history_ms: 0,
             evicting: self.pool.log.is_evicting(),
             pins: self.pins.all.len() as u64,

@@ -52,27 +52,23 @@ impl Agent {
                     suspects.push((header, span.into_owned(), held.source.clone(), came_ms));
                 } else if is_request && let Some(cause) = self.judge.judge_again(&header, &span, &held.source, came_ms)
                 {
-                    requests.push((header.trace, cause));
+                    requests.push((header.trace, cause, came_ms));
                 }
             }
         });
         // Requests of operations that had a threshold lie among the others, and have fired already.
         let mut timings = std::mem::take(&mut self.judge.timings);
-        let has_fired = |trace| {
-            let hash = self.settings.key.hash(trace);
-            self.pins.get(hash).is_some_and(|pin| !pin.is_late_work()) || self.ending(hash).is_some()
-        };
         suspects.retain(|(header, ..)| !self.has_fired_as_error(header.trace));
-        timings.forget_waiting_of(has_fired);
-        requests.retain(|&(trace, _)| !has_fired(trace));
-        relays.retain(|(header, ..)| !has_fired(header.trace));
+        timings.forget_waiting_of(|trace| self.has_fired(trace));
+        requests.retain(|&(trace, ..)| !self.has_fired(trace) && !self.suspects.holds(trace));
+        relays.retain(|(header, ..)| !self.has_fired_as_error(header.trace));
         relays.sort_by_key(|&(.., came_ms)| came_ms);
         self.judge.timings = timings;
         if has_lost_relays {
             self.relays.clear();
         }
         relays.into_iter().for_each(|(header, span, held, came_ms)| self.relays.hold(header, &span, held, came_ms));
-        requests.into_iter().for_each(|(trace, cause)| self.raise_slow(trace, cause));
+        requests.into_iter().for_each(|(trace, cause, came_ms)| self.raise_slow(trace, cause, came_ms));
         suspects
             .into_iter()
             .for_each(|(header, span, source, came_ms)| self.judge_as_of(&header, &span, &source, came_ms));

@@ -287,7 +287,7 @@ impl Host {
         {
             let refused = |status: &HostStatus| status.ledger[class as usize].refused[reason as usize];
             let count = refused(&status) - refused(before);
-            if count > 0 {
+            if count > 0 && reason != RefusalReason::Unproven {
                 tracing::warn!(class = class.name(), reason = reason.name(), count, "triggers were refused");
                 *warned_ms = now.ms;
             }

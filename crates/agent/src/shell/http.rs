@@ -64,7 +64,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
         ("dropped_records_total", "Records lost to a full or damaged ring, or too large for the pool."),
         ("baselines_fired_total", "Triggers of this host's rules for a baseline. The ledger does not count them."),
         ("baselines_refused_total", "Those of them that were refused."),
-        ("slow_spared_total", "Slow stock spans that fired nothing, since their operation has always been inner."),
+        ("slow_spared_total", "Slow stock spans that were refused with no look, since their operation has always been inner."),
         ("pins_given_up_total", "Pins that the agent had no room to make or keep."),
         (
             "untracked_visits_total",

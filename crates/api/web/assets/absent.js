@@ -17,6 +17,7 @@ export const REFUSALS = new Map([
     "unreachable",
     "no host that answered holds any of it, and another stayed silent: trigger it again when that is back",
   ],
+  ["unproven", "its request was presumed healthy, though a stock SDK's spans could not prove that"],
   ["too_large", "it is past a limit on size, or on the number of related traces"],
 ]);
 

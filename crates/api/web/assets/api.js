@@ -105,7 +105,7 @@ import { setNow } from "./now.js";
 
 /** @typedef {{fired: number, merged: number, stored: number, refused: number, pending: number}} Counts */
 /** @typedef {Record<"manual" | "error" | "slow", Counts>} Classes */
-/** @typedef {Classes & {time: string}} Sample */
+/** @typedef {Classes & {time: string, refusals?: Record<string, number>}} Sample */
 /**
  * @typedef {{state: string, reason?: string, class?: string, host?: string, latest_revision?: number,
  *   awaited_hosts?: string[], caveat?: string}} Absence

@@ -60,7 +60,8 @@ export function watchSilence(element) {
 function refusalMarks(samples) {
   const before = samples.findLastIndex((sample) => now() - Date.parse(sample.time) >= LATELY_MS);
   const lately = samples.slice(Math.max(before, 0));
-  const counts = lately.map((sample) => total(sample, "refused"));
+  // A healthy fleet of stock SDKs has `unproven` refusals all the time.
+  const counts = lately.map((sample) => total(sample, "refused") - (sample.refusals?.unproven ?? 0));
   // The count falls when a refused trace is stored after all, which must not hide a later refusal.
   const lowest = Math.min(...counts);
   const [dated, undated] = [counts[counts.length - 1] - lowest, before < 0 ? lowest : 0];

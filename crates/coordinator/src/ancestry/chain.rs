@@ -5,12 +5,18 @@ use backtrail_wire::ancestry::{Health, Outline, Position, SpanKey, Step, Suspect
 
 /// No call lies further below its request. It bounds the work on spans that are each other's parents.
 const MOST_BETWEEN: usize = 256;
+/// No suspect lies further below its trace's top.
+const MOST_ABOVE: usize = 1_024;
+/// A suspect that ended this long after a request above it was not waited for. The two may have different clocks.
+const LATE_US: i64 = 1_000_000;
 
 /// One trace's spans, as hosts have outlined them in one look.
 #[derive(Debug, Default)]
 pub(super) struct Tree {
     steps: Vec<(Step, HostId)>,
     entries: Vec<(SpanKey, u32)>,
+    /// The parents of the [unawaited](mark::UNAWAITED) spans, in order.
+    senders: Vec<SpanKey>,
     /// Some host has left spans out.
     is_cut: bool,
 }
@@ -19,6 +25,8 @@ pub(super) struct Tree {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Chain {
     pub health: Health,
+    /// As in a [`Finding`](backtrail_wire::ancestry::Finding).
+    pub is_presumed: bool,
     pub position: Position,
     /// The last parent is in no outline. If not, nothing that further hosts have can change the finding.
     pub lacks_parent: bool,
@@ -46,6 +54,9 @@ impl Tree {
                 self.steps[place].0.compare_with(&request);
             }
         }
+        let unawaited = self.steps.iter().filter(|(step, _)| step.marks & mark::UNAWAITED != 0);
+        self.senders = unawaited.map(|(step, _)| step.parent).collect();
+        self.senders.sort_unstable();
     }
 
     fn request_above(&self, step: &Step) -> Option<Step> {
@@ -65,64 +76,104 @@ impl Tree {
         &rest[..rest.partition_point(|(step, _)| step.id == id)]
     }
 
-    /// In Zipkin's model a call has its callee's ID, so it lies beside the chain and not on it.
-    fn calls(&self, id: u64) -> impl Iterator<Item = &Step> {
-        self.steps.iter().map(|(step, _)| step).filter(move |step| step.parent == id && step.marks & mark::REQUEST == 0)
-    }
-
     /// The tree must be closed. A parent that it lacks may be outside the fleet only if every host `has_said`.
     pub fn climb(&self, suspect: &Suspect, has_said: bool) -> Chain {
-        let mut chain =
-            Chain { health: Health::Unproven, position: Position::Outside, lacks_parent: false, hosts: Vec::new() };
-        // The marks of the topmost request so far, whether it or a span above it is unwell, and the last span's marks.
-        let (mut top, mut is_unwell, mut last) = (0, false, mark::REQUEST);
-        // A request survives a failure only across a call that has seen it. A proxy may show a 200 for a response that
-        // carried the failure, and a call may only have put the suspect in a queue.
-        let is_error = suspect.trigger.is_some_and(|trigger| trigger.class == Class::Error);
-        let is_seen = |marks: u8| if is_error { marks & mark::SAW_FAILURE != 0 } else { marks & mark::REQUEST == 0 };
-        let (mut is_past_a_call, mut is_top_a_caller) = (false, false);
-        let mut id = suspect.parent;
+        let (health, position) = (Health::Unproven, Position::Outside);
+        let mut chain = Chain { health, is_presumed: false, position, lacks_parent: false, hosts: Vec::new() };
+        let class = suspect.trigger.map(|trigger| trigger.class);
+        let mut ascent = Ascent { is_error: class == Some(Class::Error), ..Ascent::default() };
+        // In Zipkin's model a call has its callee's ID, so the suspect's own lies beside it.
+        let own_calls = self.spans(suspect.own.id).iter().filter(|(step, _)| step.marks & mark::REQUEST == 0);
+        own_calls.for_each(|(call, _)| ascent.pass_call(call.marks));
+        let (mut id, mut last) = (suspect.parent, mark::REQUEST);
         // Spans can be their own ancestors.
-        let is_whole = (0..=self.steps.len()).find_map(|_| {
+        let is_whole = (0..=self.steps.len().min(MOST_ABOVE)).find_map(|_| {
             let spans @ [(first, _), ..] = self.spans(id) else {
                 chain.lacks_parent = true;
-                return Some(last & mark::CALLED_FROM_OUTSIDE != 0 && has_said && !self.is_cut);
+                // The top's own trigger judges its duration, whoever has called it.
+                let is_believed = last & mark::CALLED_FROM_OUTSIDE != 0 || class == Some(Class::Slow);
+                return Some(is_believed && has_said && !self.is_cut);
             };
             let marks = spans.iter().fold(0, |marks, (step, _)| marks | step.marks);
             chain.hosts.extend(spans.iter().map(|&(_, host)| host));
-            if chain.position == Position::Outside {
+            if chain.position == Position::Outside && marks & mark::DEVICE == 0 {
                 chain.position = Position::Called;
             }
             // The top lies below such a span. Any call beside the chain may be the suspect's own.
             let is_beside = id == suspect.parent && marks & mark::REQUEST != 0;
-            let is_unawaited = marks & mark::UNAWAITED != 0
-                || is_beside && self.calls(id).any(|call| call.marks & mark::UNAWAITED != 0);
+            let is_unawaited = marks & mark::UNAWAITED != 0 || is_beside && self.senders.binary_search(&id).is_ok();
             if is_unawaited && !suspect.is_message {
                 return Some(true);
             }
-            is_past_a_call |= last & marks & mark::REQUEST != 0 && self.calls(id).any(|call| is_seen(call.marks));
+            let (is_request, steps) = (|it: &Step| it.marks & mark::REQUEST != 0, spans.iter().map(|&(step, _)| step));
             if marks & mark::REQUEST != 0 {
-                (top, is_top_a_caller, is_unwell, chain.position) = (marks, is_past_a_call, false, Position::Inner);
+                let is_late = steps.clone().filter(is_request).all(|it| it.is_outlasted(suspect.own.ended, LATE_US));
+                ascent.pass_request(marks, is_late);
+                chain.position = Position::Inner;
             }
-            is_past_a_call |= is_seen(marks);
-            is_unwell |= marks & mark::UNWELL != 0;
+            steps.filter(|step| !is_request(step)).for_each(|call| ascent.pass_call(call.marks));
             (last, id) = (marks, first.parent);
             match spans.iter().all(|(step, _)| step.parent == id) {
                 true => (id == 0 || marks & mark::MESSAGE != 0).then_some(true),
                 false => Some(false),
             }
         });
-        if is_unwell && top != 0 {
-            chain.health = Health::Unwell;
-        } else if is_whole == Some(true) && is_top_a_caller && top & mark::ANSWERED != 0 {
-            chain.health = Health::Healthy;
-        }
+        (chain.health, chain.is_presumed) = ascent.health(is_whole == Some(true));
+        chain.is_presumed |= chain.health == Health::Healthy && chain.lacks_parent;
         chain
+    }
+}
+
+/// What the spans from a suspect up to some point of its chain show.
+#[derive(Default)]
+struct Ascent {
+    is_error: bool,
+    /// The marks of the topmost request.
+    top: u8,
+    /// That request, or a span above it, is unwell.
+    is_unwell: bool,
+    /// A request survives a failure only across a call that has seen one. For a slow suspect, any call will do.
+    is_past_a_call: bool,
+    is_top_a_caller: bool,
+    /// Some span shows no failure. It may be a proxy's that shows 200 for a failed RPC, or a call to a queue.
+    is_past_a_success: bool,
+    /// A call has failed, and so has every span between it and the suspect.
+    has_seen_own_failure: bool,
+    /// The suspect has outlasted a request above it.
+    is_late: bool,
+}
+
+impl Ascent {
+    fn pass_request(&mut self, marks: u8, is_late: bool) {
+        (self.top, self.is_top_a_caller, self.is_unwell) = (marks, self.is_past_a_call, marks & mark::UNWELL != 0);
+        self.is_past_a_success |= !self.is_unwell;
+        self.is_late |= is_late;
+    }
+
+    /// Takes any span but a request.
+    fn pass_call(&mut self, marks: u8) {
+        let has_failed = marks & mark::SAW_FAILURE != 0;
+        self.is_past_a_call |= has_failed || !self.is_error;
+        self.has_seen_own_failure |= has_failed && !self.is_past_a_success;
+        self.is_past_a_success |= marks & (mark::SAW_FAILURE | mark::UNWELL) == 0;
+        self.is_unwell |= marks & mark::UNWELL != 0;
+    }
+
+    /// With it comes whether that is only presumed.
+    fn health(&self, is_whole: bool) -> (Health, bool) {
+        match () {
+            () if self.is_unwell && self.top != 0 => (Health::Unwell, false),
+            () if !is_whole || !self.is_top_a_caller || self.top & mark::ANSWERED == 0 => (Health::Unproven, false),
+            // A queue has delivered it, since no caller gave up on it.
+            () if self.is_late && !self.has_seen_own_failure => (Health::Unproven, false),
+            () => (Health::Healthy, self.is_late || self.is_error && !self.has_seen_own_failure),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use backtrail_wire::ancestry::{HeldTrigger, OwnSpan};
     use mark::*;
 
     use super::*;
@@ -141,6 +192,12 @@ mod tests {
     }
 
     fn climb_outline(outline: Outline, has_said: bool) -> (Health, Position) {
+        let chain = chain_of(outline, None, 0, has_said);
+        (chain.health, chain.position)
+    }
+
+    /// The suspect is span 5.
+    fn chain_of(outline: Outline, class: Option<Class>, ended: u64, has_said: bool) -> Chain {
         let mut tree = Tree::default();
         tree.add(HostId(1), outline);
         tree.close();
@@ -150,12 +207,48 @@ mod tests {
             parent: 1,
             operation: 0,
             waited_ms: 0,
-            trigger: None,
+            trigger: class.map(|class| HeldTrigger { trace: 1.into(), class, kind: 0, rule: <_>::default() }),
             is_usually_inner: false,
             is_message: false,
+            own: OwnSpan { id: 5, ended },
         };
-        let chain = tree.climb(&suspect, has_said);
-        (chain.health, chain.position)
+        tree.climb(&suspect, has_said)
+    }
+
+    #[test]
+    fn only_the_traces_own_evidence_dismisses_a_trigger() {
+        use Class::{Error, Slow};
+        const SAW: u8 = SAW_FAILURE;
+        let [dismissed, presumed, fires] =
+            [(Health::Healthy, false), (Health::Healthy, true), (Health::Unproven, false)];
+        // The outcome if the suspect ends with the requests above it, and if it ends 2 s later.
+        let cases: [(&str, Class, &[Span], _); 9] = [
+            ("its call failed", Error, &[(1, 2, SAW), (2, 0, WELL)], [dismissed, presumed]),
+            ("and so did its sidecar", Error, &[(1, 2, FAILED), (2, 3, SAW), (3, 0, WELL)], [dismissed, presumed]),
+            ("its call in Zipkin", Error, &[(1, 0, WELL), (5, 1, SAW)], [dismissed, presumed]),
+            ("another call of its sender", Error, &[(1, 0, WELL), (6, 1, SAW)], [fires, fires]),
+            ("its sender's 401", Error, &[(1, 2, 0), (2, 3, WELL), (3, 4, SAW), (4, 0, WELL)], [presumed, fires]),
+            ("a believed ingress", Error, &[(1, 2, SAW), (2, LOST, WELL | CALLED_FROM_OUTSIDE)], [presumed, presumed]),
+            ("a gateway that may have died", Error, &[(1, 2, SAW), (2, LOST, WELL)], [fires, fires]),
+            ("a slow call", Slow, &[(1, 2, 0), (2, 0, WELL)], [dismissed, fires]),
+            ("the same, below an unknown caller", Slow, &[(1, 2, 0), (2, LOST, WELL)], [presumed, fires]),
+        ];
+        for (case, class, spans, expected) in cases {
+            let step = |&(id, parent, marks)| Step { id, parent, marks, ended: u64::from(marks & REQUEST) * 9_000 };
+            let found = [8_000, 2_009_000].map(|ended| {
+                let outline = Outline { steps: spans.iter().map(step).collect(), ..Outline::default() };
+                let chain = chain_of(outline, Some(class), ended, true);
+                (chain.health, chain.is_presumed)
+            });
+            assert_eq!(found, expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn only_the_span_just_below_a_devices_call_enters_the_fleet() {
+        const CLICK: u8 = UNAWAITED | DEVICE;
+        assert_eq!(climb(&[(1, 2, CLICK), (2, 0, WELL)], true, false).1, Position::Outside);
+        assert_eq!(climb(&[(1, 2, 0), (2, 3, CLICK)], true, false).1, Position::Called);
     }
 
     #[test]

@@ -43,8 +43,9 @@ impl Lists {
     }
 
     /// What every host must be told now. `unix_us` names this run, if nothing has yet.
-    pub fn news(&mut self, unix_us: u64) -> Vec<ToHost> {
+    pub fn news(&mut self, unix_us: u64, late_ms: u64) -> Vec<ToHost> {
         let former = self.told;
+        self.told.late_ms = late_ms;
         self.told.newest += u64::from(self.pinned.len() + self.unpinned.len() > 0);
         while self.lists.pop_front_if(|list| list.open == 0).is_some() {
             self.told.oldest += 1;

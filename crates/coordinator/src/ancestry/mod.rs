@@ -8,6 +8,8 @@
 //! | [`Stage::Usual`] | The hosts that usually have its operation's ancestors | The exports are due |
 //! | [`Stage::Wide`] | Every host | At once after that |
 //! | [`Stage::Last`] | Every host, if the request may still have been running | As late as the promised 10 s allow |
+//!
+//! An export delay that leaves no time for that [puts off](lateness) all three.
 
 mod census;
 mod chain;
@@ -16,8 +18,10 @@ mod upstream;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use backtrail_model::{Epoch, Fingerprint, HostId, TraceId, Trigger, TriggerId};
-use backtrail_wire::ancestry::{ANSWERED_MS, Finding, FromHost, Health, HeldTrigger, Position, Suspect, ToHost};
+use backtrail_model::{Class, Epoch, Fingerprint, HostId, TraceId, Trigger, TriggerId};
+use backtrail_wire::ancestry::{
+    ANSWERED_MS, Finding, FromHost, Health, HeldTrigger, PRESUMING_VERSION, Position, Suspect, ToHost,
+};
 use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::ToAgent;
 use foldhash::{HashMap, HashSet};
@@ -145,7 +149,8 @@ impl Ancestry {
         let host = &fleet[host];
         self.suspects += 1;
         if self.cases >= MOST_CASES || suspect.fingerprint >> (8 * Fingerprint::BYTES) != 0 {
-            let finding = Finding { number: suspect.number, health: Health::Unproven, position: None };
+            let finding =
+                Finding { number: suspect.number, health: Health::Unproven, position: None, is_presumed: false };
             return self.findings.entry(host.id).or_default().push(finding);
         }
         if let Some(HeldTrigger { trace, .. }) = suspect.trigger {
@@ -160,7 +165,7 @@ impl Ancestry {
         self.cases += 1;
         self.wait(
             Case { suspect, origin, epoch, generation, came_at, stage, list },
-            came_at + export_delay(common).min(LATEST_FIRST_LOOK),
+            came_at + export_delay(common).min(LATEST_FIRST_LOOK) + lateness(common),
         );
     }
 
@@ -217,7 +222,8 @@ impl Ancestry {
         }
         self.upstream.forget_old(now);
         self.ready.retain(|&id, _| common.fleet.find(id).is_some());
-        let mut news = self.lists.news(common.store_clock.remote_us(now, now));
+        let mut news =
+            self.lists.news(common.store_clock.remote_us(now, now), lateness(common).0.unsigned_abs().div_ceil(1000));
         if !self.false_entries.is_empty() {
             news.push(ToHost::CalledFromInside(std::mem::take(&mut self.false_entries).into_iter().collect()));
         }
@@ -313,7 +319,7 @@ impl Ancestry {
             let chain = tree.climb(&suspect, has_said);
             let is_open = chain.health == Health::Unproven && chain.lacks_parent;
             let is_placed = suspect.trigger.is_none() && chain.position == Position::Inner;
-            let last_at = case.came_at + LAST_LOOK;
+            let last_at = case.came_at + LAST_LOOK + lateness(common);
             // An entry's own failure must not wait, and the parent of an operation that may be one is not looked for again.
             let may_be_running = suspect.is_usually_inner || chain.position != Position::Outside;
             match case.stage {
@@ -335,6 +341,7 @@ impl Ancestry {
             }
             // A host that is out of reach may have the parent only if it has had such ancestors before.
             let is_sure = chain.position != Position::Outside
+                || !chain.hosts.is_empty()
                 || has_said
                     && !tree.is_cut()
                     && self.upstream.hosts(suspect.operation).all(|id| is_heard_or_gone(id, fleet, *now));
@@ -346,9 +353,14 @@ impl Ancestry {
                     number: suspect.number,
                     health,
                     position,
+                    is_presumed: chain.is_presumed,
                 });
             }
-            match health != Health::Healthy && suspect.trigger.is_some() {
+            // Only its origin can count a presumed error.
+            let is_owed = |it: HeldTrigger| {
+                health != Health::Healthy || chain.is_presumed && !is_heard && it.class == Class::Error
+            };
+            match suspect.trigger.is_some_and(is_owed) {
                 true => {
                     self.list_again(&mut case);
                     self.firing.push_back((*now + STALL, case));
@@ -381,6 +393,13 @@ impl Ancestry {
 
 fn export_delay(Common { settings, fleet, .. }: &Common) -> Micros {
     fleet.export_delay().max(Micros::from(settings.export_delay) * 9 / 10)
+}
+
+/// How much later than [`LATEST_FIRST_LOOK`] the exports are due. An earlier look would take a parent that is still in its
+/// SDK for one outside the fleet. The agents of an earlier version would not wait.
+fn lateness(common: &Common) -> Micros {
+    let due = if common.cluster_version >= PRESUMING_VERSION { export_delay(common) } else { Micros(0) };
+    due.max(LATEST_FIRST_LOOK).minus(LATEST_FIRST_LOOK)
 }
 
 fn sorted(mut traces: Vec<Fingerprint>) -> Fingerprints {

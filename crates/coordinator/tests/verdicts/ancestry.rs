@@ -22,8 +22,17 @@ fn fleet(steps: &[Step]) -> Rig {
 fn suspect(rig: &mut Rig, is_usually_inner: bool) {
     let trigger = Some(HeldTrigger { trace: TRACE, class: Class::Error, kind: 0, rule: RuleTag(1) });
     let (number, fingerprint, is_message) = (rig.now_ms, ClusterKey::default().fingerprint(TRACE).0, false);
-    let suspect =
-        Suspect { number, fingerprint, parent: 1, operation: 5, waited_ms: 0, trigger, is_usually_inner, is_message };
+    let suspect = Suspect {
+        number,
+        fingerprint,
+        parent: 1,
+        operation: 5,
+        waited_ms: 0,
+        trigger,
+        is_usually_inner,
+        is_message,
+        own: <_>::default(),
+    };
     rig.send(1, ToCoordinator::Ancestry(FromHost::Suspects(vec![suspect])));
 }
 
@@ -319,4 +328,30 @@ fn a_visit_below_a_span_that_has_yet_to_come_costs_no_further_roll_call() {
         assert_eq!(Vec::from_iter(rig.revisions.iter().map(|(_, seal)| seal.headline.spans)), [3]);
         assert_eq!(rig.core.stats().rolled, rolled, "{is_below_a_span}");
     }
+}
+
+#[test]
+fn a_look_waits_for_a_long_export_delay_and_hosts_are_told_so() {
+    let mut rig = fleet(&[]);
+    rig.cluster_version = backtrail_model::version::Version::NEWEST;
+    rig.describe(0, |info| info.export_delay_ms = 15_000);
+    rig.send(0, ToCoordinator::Ancestry(FromHost::Ready));
+    rig.run(2_000);
+    suspect(&mut rig, false);
+    rig.run(14_000);
+    let is_told = |it: &ToHost| matches!(it, ToHost::Witness { standing, .. } if standing.late_ms >= 9_000);
+    assert!(rig.hosts[1].ancestry.iter().any(is_told) && findings(&mut rig).is_empty());
+    rig.hosts[0].steps = vec![CALL, ROOT];
+    rig.run(2_000);
+    assert_eq!(findings(&mut rig), [(Health::Healthy, Some(Position::Inner))]);
+}
+
+#[test]
+fn a_lost_hosts_presumed_error_is_stored_since_nobody_else_can_count_it() {
+    let mut rig = fleet(&[CALL, ENTRY]);
+    rig.loose_span(0, 2, 10);
+    suspect(&mut rig, false);
+    rig.kill(1);
+    rig.run(12_000);
+    assert_eq!(rig.revisions.len(), 1);
 }

@@ -7,24 +7,26 @@ use backtrail_model::proto::repeated;
 
 use super::exporter::Exporter;
 use super::services::{Fate, Request};
-use crate::api::{Api, Frame};
+use crate::api::{Api, Frame, Head};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outcome {
     pub is_stored: bool,
+    /// Its class is `undecided`, as that of an error which was presumed healthy and stored within its host's allowance.
+    pub is_presumed: bool,
     /// From the first export of a failure until a revision had every span. A trace whose gateway died may have any gap.
     pub whole_after: Option<Duration>,
     /// A revision is called complete, though a stock SDK had a part.
     pub is_called_complete: bool,
 }
 
-/// The number of spans in each revision, the sum of their IDs, and whether all its gaps are doubts.
-async fn read(api: &Api, store: &str, revision: usize, requests: &[&Request]) -> Result<Vec<((u32, u64), bool)>> {
+/// The number of spans in each revision, the sum of their IDs, and its head.
+async fn read(api: &Api, store: &str, revision: usize, requests: &[&Request]) -> Result<Vec<((u32, u64), Head)>> {
     let traces = requests.iter().map(|request| request.trace).collect();
     let (mut frames, mut found) = (api.traces(store, &revision.to_string(), traces).await?, Vec::new());
     while let Some(frame) = frames.next().await? {
         match frame {
-            Frame::Head(head) => found.push(((0, 0), head.gaps.iter().all(|gap| gap.is_doubt()))),
+            Frame::Head(head) => found.push(((0, 0), head)),
             Frame::Spans(spans) => {
                 let ((count, sum), _): &mut ((u32, u64), _) = found.last_mut().context("spans before a head")?;
                 for span in repeated(&spans, 1).flat_map(|it| repeated(it, 2)).flat_map(|it| repeated(it, 2)) {
@@ -52,6 +54,7 @@ pub async fn outcomes(api: &Api, store: &str, requests: &[Request], exporters: &
         let stamps: Vec<_> = stamps.into_iter().collect::<Option<_>>().context("the store cannot say what it has")?;
         let mut outcomes = Vec::from_iter(stamps.iter().map(|revisions| Outcome {
             is_stored: !revisions.is_empty(),
+            is_presumed: false,
             whole_after: None,
             is_called_complete: revisions.iter().any(|revision| revision.complete),
         }));
@@ -63,8 +66,9 @@ pub async fn outcomes(api: &Api, store: &str, requests: &[Request], exporters: &
             }
             let found =
                 read(api, store, revision, &Vec::from_iter(places.iter().map(|&place| &requests[place]))).await?;
-            for (place, (spans, has_only_doubts)) in places.into_iter().zip(found) {
-                let request = &requests[place];
+            for (place, (spans, head)) in places.into_iter().zip(found) {
+                let (request, has_only_doubts) = (&requests[place], head.gaps.iter().all(|gap| gap.is_doubt()));
+                outcomes[place].is_presumed = head.class == "undecided";
                 if spans == request.spans && (has_only_doubts || request.fate == Fate::Died) {
                     let waited = stamps[place][revision - 1].stored_at.duration_since(fired_at(request, exporters));
                     outcomes[place].whole_after = Some(waited.unwrap_or_default());

@@ -150,8 +150,11 @@ impl Account {
             // What the origin calls stored stays pending for the moment that the commit takes to be counted.
             counts.merged = counts.merged.min(reported.merged + learned);
         }
-        // A trigger that stored a trace is in the refused count until its refusal has been looked up.
         let mut excess = (counts.stored + counts.merged + counts.refused_total()).saturating_sub(counts.fired);
+        // A coordinator fires the held triggers of a lost origin.
+        let adopted = if self.end.is_some() { take(&mut counts.held, excess) } else { 0 };
+        (counts.fired, excess) = (counts.fired + adopted, excess - adopted);
+        // A trigger that stored a trace is in the refused count until its refusal has been looked up.
         counts.refused.iter_mut().for_each(|refused| excess -= take(refused, excess));
         counts.fired += excess;
         counts
@@ -165,10 +168,12 @@ fn take(count: &mut u64, most: u64) -> u64 {
     taken
 }
 
-/// The counts of an origin that is gone: what was pending is refused.
+/// The counts of an origin that is gone: what was pending or held is refused.
 pub(super) fn close(ledger: Ledger) -> Ledger {
     ledger.map(|mut counts| {
         counts.refused[RefusalReason::OriginLost as usize] += counts.pending();
+        counts.refused[RefusalReason::Unproven as usize] += counts.held;
+        counts.fired += std::mem::take(&mut counts.held);
         counts
     })
 }
@@ -185,4 +190,14 @@ pub(super) fn combine(mut sum: Ledger, more: Ledger, each: fn(u64, u64) -> u64) 
         sums.zip(more).for_each(|(sum, more)| *sum = each(*sum, more));
     }
     sum
+}
+
+#[test]
+fn a_lost_origins_held_triggers_are_stored_by_a_coordinator_or_counted_as_refused() {
+    let mut account = Account { next_sequence: 9, end: Some(End { unix_ms: 0, is_clean: false }), ..<_>::default() };
+    account.count_stored(4, Class::Error, false);
+    let mut reported = Ledger::default();
+    reported[Class::Error as usize].held = 3;
+    let counts = close(account.correct(reported))[Class::Error as usize];
+    assert_eq!([counts.fired, counts.stored, counts.refused[RefusalReason::Unproven as usize]], [3, 1, 2]);
 }

@@ -8,6 +8,8 @@ use backtrail_model::version::Version;
 use backtrail_wire::ancestry::{ANSWERED_MS, Finding, FromHost, Health, Position, Suspect, ToHost, VERSION, span_key};
 use backtrail_wire::link::ToCoordinator;
 
+use super::fates::Fate;
+use super::triggers::SLOW_RULE;
 use super::{Flagged, Open, is_call};
 use crate::core::Agent;
 
@@ -44,6 +46,7 @@ impl Agent {
             trigger: None,
             is_usually_inner,
             is_message: false,
+            own: <_>::default(),
         }
     }
 
@@ -96,7 +99,7 @@ impl Agent {
         }
     }
 
-    fn take_finding(&mut self, Finding { number, health, position }: Finding) {
+    fn take_finding(&mut self, Finding { number, health, position, is_presumed }: Finding) {
         let fires = health != Health::Healthy && self.suspects.open.get(&number).is_some_and(|it| it.held.is_some());
         let open = if fires { Some(self.withdraw(number)) } else { self.suspects.remove(number) };
         let Some(Open { suspect, operation, held, came_ms, is_stray, .. }) = open else { return };
@@ -105,21 +108,23 @@ impl Agent {
         } else if is_stray {
             return;
         }
-        let was_always_inner = self.suspects.operations.get(operation).is_always_inner();
-        position.into_iter().for_each(|position| self.suspects.operations.learn(operation, position, self.now.ms));
-        let known = self.suspects.operations.get(operation);
-        match (held, health) {
-            (None, _) => {}
-            (Some(held), Health::Healthy) => {
-                self.totals.ledger[held.class as usize].dismissed += 1;
-                self.changes.any = true;
-            }
-            (Some(held), Health::Unwell) => self.fire_as_of(*held),
-            (Some(held), Health::Unproven) => {
-                self.fire_unproven(*held, suspect.is_usually_inner && known.is_usually_inner())
-            }
+        let (operations, now_ms) = (&mut self.suspects.operations, self.now.ms);
+        let was_spared = operations.get(operation).is_spared(now_ms);
+        position.into_iter().for_each(|position| operations.learn(operation, position, now_ms));
+        if held.as_ref().is_some_and(|held| held.cause.rule == SLOW_RULE) {
+            operations.learn_of_slow(operation, health);
         }
-        if was_always_inner && !known.is_always_inner() {
+        let known = operations.get(operation);
+        let fate = match health {
+            Health::Healthy if is_presumed => Fate::Presumed,
+            Health::Healthy => Fate::Dismissed,
+            Health::Unwell => Fate::Fired,
+            Health::Unproven => {
+                Fate::Unproven { is_usually_inner: suspect.is_usually_inner && known.is_usually_inner() }
+            }
+        };
+        held.into_iter().for_each(|held| self.conclude(*held, fate));
+        if was_spared && !known.is_spared(now_ms) {
             let all = std::mem::take(&mut self.suspects.spared).into_iter();
             let (own, others): (VecDeque<_>, _) = all.partition(|&(of, _)| of == operation);
             self.suspects.spared = others;
@@ -144,7 +149,8 @@ impl Agent {
                 let is_in_hand = open
                     .sent
                     .is_some_and(|(link, since_ms)| self.links[link].is_as_of(since_ms) && self.links[link].is_live());
-                let is_patient = is_in_hand && open.suspect.is_usually_inner && now_ms < open.came_ms + PATIENT_MS;
+                let patience_ms = if open.suspect.is_usually_inner { PATIENT_MS } else { ANSWERED_MS };
+                let is_patient = is_in_hand && now_ms < open.came_ms + patience_ms + self.suspects.late_ms;
                 let may_be_evicted = open.held.is_some() && now_ms >= open.came_ms + longest_ms;
                 if may_be_evicted || now_ms >= open.answered_ms && !is_patient {
                     overdue.push(number);
@@ -154,7 +160,7 @@ impl Agent {
             }
             for number in overdue {
                 if let Open { held: Some(held), suspect, .. } = self.withdraw(number) {
-                    self.fire_unproven(*held, suspect.is_usually_inner);
+                    self.conclude(*held, Fate::Unproven { is_usually_inner: suspect.is_usually_inner });
                 }
             }
         }

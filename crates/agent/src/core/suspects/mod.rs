@@ -1,21 +1,22 @@
 //! The built-in triggers of stock SDKs' spans that have a parent.
 //!
 //! With no trails, such a span may be a request's entry or a call inside one. Its trigger is *held* while a coordinator
-//! [looks at its ancestors](backtrail_wire::ancestry). It is dismissed on proof that the request was healthy, and fires on
-//! anything else, as of the time when its span came. What the host has learnt of the operation decides only how it waits:
+//! [looks at its ancestors](backtrail_wire::ancestry). It fires as of the time when its span came, or has
+//! another [fate](fates). What the host has learnt of the operation decides only how it waits:
 //!
 //! | the operation | its triggers |
 //! | --- | --- |
 //! | has always been an entry | Fire at once. |
 //! | is new, or is called from both sides | Are held, and every host pins the trace. |
 //! | is usually inner | Are held with no pin. A flood of unproven ones gets a slow trace's priority. |
-//! | has always been inner | The same, and `slow` is *spared* for all but a few. |
+//! | has always been inner | The same. While looks find its slow requests healthy, all but a few are *spared* a look. |
 //!
 //! Held triggers are only in memory. After a restart they are [read from the pool again](super::waiting).
 //! If the host is lost, its coordinator fires them. If both are lost, the [other hosts](witness) do.
 
 mod census;
 mod exchange;
+mod fates;
 mod operations;
 mod outlines;
 mod triggers;
@@ -28,14 +29,14 @@ use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, LOOSE_VISIT};
 use backtrail_model::{Cause, Class, OperationKey, TraceId};
 use backtrail_rules::decides_outcome;
-use backtrail_wire::ancestry::{Suspect, VERSION};
+use backtrail_wire::ancestry::{OwnSpan, Suspect, VERSION};
 pub use operations::key as operation_key;
 use operations::{Operation, Operations};
 pub use witness::List as WitnessedList;
 
 use super::Agent;
 
-/// A spared trigger is taken up if its operation turns out to be an entry within this time.
+/// A spared trigger is raised again if a finding ends the sparing within this time, plus what late exports add to a census.
 const SPARED_MS: u64 = 20_000;
 /// Past this, a further trigger fires at once. Spared ones have a quarter as much, and the oldest make room.
 const MOST_BYTES: usize = 32 << 20;
@@ -50,10 +51,16 @@ pub struct Flagged {
     pub message: Vec<u8>,
     /// The span's parent if the trigger may be dismissed, and otherwise zero.
     parent: u64,
+    own: OwnSpan,
     came_ms: u64,
 }
 
 impl Flagged {
+    /// One that fires at once.
+    fn new(trace: TraceId, class: Class, cause: Cause, message: Vec<u8>, came_ms: u64) -> Self {
+        Self { trace, class, cause, message, parent: 0, own: OwnSpan::default(), came_ms }
+    }
+
     fn charge(&self) -> usize {
         size_of::<(Open, Self)>() + self.message.len() + self.cause.service.len() + self.cause.operation.len()
     }
@@ -83,6 +90,11 @@ pub struct Suspects {
     by_age: BTreeSet<(u64, u64)>,
     unsent: Vec<u64>,
     bytes: usize,
+    /// How many triggers of each class are held.
+    held: [u64; Class::ALL.len()],
+    allowance: fates::Allowance,
+    /// The most that any coordinator has told.
+    late_ms: u64,
     /// Each with its operation, oldest first.
     spared: VecDeque<(u64, Flagged)>,
     spared_bytes: usize,
@@ -96,6 +108,10 @@ impl Suspects {
     /// When the span of the oldest held trigger came.
     pub fn since_ms(&self) -> Option<u64> {
         self.by_age.first().map(|&(came_ms, _)| came_ms)
+    }
+
+    pub fn holds(&self, trace: TraceId) -> bool {
+        self.by_trace.range((trace, 0)..=(trace, u64::MAX)).next().is_some()
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
@@ -124,6 +140,7 @@ impl Suspects {
                 self.by_trace.remove(&(held.trace, number));
                 self.by_age.remove(&(held.came_ms, number));
                 self.bytes -= held.charge();
+                self.held[held.class as usize] -= 1;
             }
             None => self.operations.end_probe(open.operation),
         }
@@ -131,8 +148,9 @@ impl Suspects {
     }
 
     fn forget_spared(&mut self, now_ms: u64) {
+        let kept_ms = SPARED_MS + 2 * self.late_ms;
         while let Some((_, old)) =
-            self.spared.pop_front_if(|(_, it)| self.spared_bytes > MOST_BYTES / 4 || it.came_ms + SPARED_MS < now_ms)
+            self.spared.pop_front_if(|(_, it)| self.spared_bytes > MOST_BYTES / 4 || it.came_ms + kept_ms < now_ms)
         {
             self.spared_bytes -= old.charge();
         }

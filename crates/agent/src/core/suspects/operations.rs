@@ -1,7 +1,7 @@
 //! Where the parents of each operation's spans have lately been, which coordinators' findings teach.
 
 use backtrail_model::OperationKey;
-use backtrail_wire::ancestry::Position;
+use backtrail_wire::ancestry::{Health, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::core::Map;
@@ -13,7 +13,7 @@ const FEWEST_FOR_AN_ENTRY: u32 = 16;
 /// An operation counts as called from inside for this long after the last such finding. Its callers may all be dying unseen.
 const MEMORY_MS: u64 = 300_000;
 const PROBE_INTERVAL_MS: u64 = 10_000;
-/// An operation that has always been inner has one slow request looked into in each such time.
+/// An operation that [is spared](Operation::is_spared) has one slow request looked into in each such time.
 const SLOW_INTERVAL_MS: u64 = 2_000;
 /// An operation has this many strays probed at once, and then one in each [`PROBE_INTERVAL_MS`].
 const STRAY_BURST: u64 = 8;
@@ -29,7 +29,7 @@ pub fn key(service: &str, operation: OperationKey) -> u64 {
 
 /// Takes one from an allowance of `burst` that regains one in each interval, unless it is used up.
 #[inline]
-fn spend(whole_at_ms: &mut u64, burst: u64, interval_ms: u64, now_ms: u64) -> bool {
+pub(super) fn spend(whole_at_ms: &mut u64, burst: u64, interval_ms: u64, now_ms: u64) -> bool {
     let has_some = *whole_at_ms <= now_ms + burst * interval_ms;
     if has_some {
         *whole_at_ms = now_ms.max(*whole_at_ms) + interval_ms;
@@ -45,6 +45,8 @@ pub struct Operation {
     /// A bit for each finding, with the newest lowest.
     inner: u32,
     outside: u32,
+    /// A bit for each finding of a `slow` trigger, which is set unless the trigger fired for want of proof.
+    judged_above: u32,
     inner_until_ms: u64,
     inside_until_ms: u64,
     outside_until_ms: u64,
@@ -58,6 +60,11 @@ pub struct Operation {
 impl Operation {
     pub fn is_always_inner(&self) -> bool {
         self.inner == u32::MAX
+    }
+
+    /// Whether its slow requests need no look. The census tests this belief, since it then lists the requests as calls.
+    pub fn is_spared(&self, now_ms: u64) -> bool {
+        self.is_always_inner() && self.judged_above == u32::MAX && self.enters_fleet(now_ms) == Some(false)
     }
 
     /// One exception does not count, since exporters drop spans.
@@ -145,12 +152,18 @@ impl Operations {
 
     /// Whether a slow request of the operation is looked into.
     pub fn takes_slow(&mut self, key: u64, now_ms: u64) -> bool {
-        let Some(known) = self.all.get_mut(&key).filter(|known| known.is_always_inner()) else { return true };
+        let Some(known) = self.all.get_mut(&key).filter(|known| known.is_spared(now_ms)) else { return true };
         let is_due = now_ms >= known.next_slow_ms;
         if is_due {
             known.next_slow_ms = now_ms + SLOW_INTERVAL_MS;
         }
         is_due
+    }
+
+    pub fn learn_of_slow(&mut self, key: u64, health: Health) {
+        if let Some(known) = self.all.get_mut(&key) {
+            known.judged_above = known.judged_above << 1 | u32::from(health != Health::Unproven);
+        }
     }
 
     pub fn learn(&mut self, key: u64, position: Position, now_ms: u64) {

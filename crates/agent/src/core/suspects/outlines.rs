@@ -4,7 +4,7 @@ use backtrail_model::ending::Ending;
 use backtrail_model::outcome::{KIND_CLIENT, KIND_CONSUMER, KIND_PRODUCER, KIND_SERVER};
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, LOOSE_VISIT};
-use backtrail_model::{Rank, TraceId};
+use backtrail_model::{ClusterKey, Rank, TraceId};
 use backtrail_rules::{decides_outcome, record_has_failed};
 use backtrail_wire::ancestry::{ANSWERED_MS, Outline, SpanKey, Step, mark, span_key};
 use backtrail_wire::fingerprints::Fingerprints;
@@ -19,6 +19,11 @@ const MOST_STEPS: usize = 1_024;
 const MOST_EXTENTS: usize = 64;
 /// A finding, an offer and a roll call take no longer.
 const KEPT_MS: u64 = ANSWERED_MS + 2_000;
+
+/// A time on the trace's clock for [`Step::ended`].
+pub(super) fn on_clock(key: ClusterKey, trace: TraceId, unix_ns: u64) -> u64 {
+    ((unix_ns / 1_000 + span_key(key, trace, 1)) % (1 << Step::CLOCK_BITS)).max(1)
+}
 
 /// Compares each call with its request, if that is on this host.
 fn compare_calls(steps: &mut [Step]) {
@@ -69,17 +74,18 @@ impl Agent {
         let head = SpanHead::scan(span);
         let (kind, is_judged) = (u64::from(head.kind), decides_outcome(header.flags));
         let [id, parent] = [head.id, head.parent].map(|id| span_key(self.settings.key, header.trace, id));
-        let origin_us = span_key(self.settings.key, header.trace, 1);
-        let clock = |unix_ns: u64| ((unix_ns / 1_000 + origin_us) % (1 << Step::CLOCK_BITS)).max(1);
+        let key = self.settings.key;
+        let clock = |unix_ns| on_clock(key, header.trace, unix_ns);
         let has_failed = record_has_failed(header.flags, span);
         let ended = if kind == KIND_CLIENT || has_failed { clock(head.end_unix_ns) } else { 0 };
         let mut step = Step { id, parent, marks: 0, ended };
         // A browser's spans can lie under the request for its page.
         let is_a_devices = || self.sources.get(header.source).is_some_and(|held| held.source.is_a_devices());
-        let as_call = match kind == KIND_PRODUCER || kind == KIND_CLIENT && is_a_devices() {
-            true => mark::UNAWAITED,
-            false if has_failed => mark::SAW_FAILURE,
-            false => 0,
+        let as_call = match kind {
+            KIND_CLIENT if is_a_devices() => mark::UNAWAITED | mark::DEVICE,
+            KIND_PRODUCER => mark::UNAWAITED,
+            _ if has_failed => mark::SAW_FAILURE,
+            _ => 0,
         };
         if !is_judged && !matches!(kind, KIND_SERVER | KIND_CONSUMER) {
             step.marks = as_call;
@@ -125,7 +131,7 @@ impl Agent {
     /// Pins a suspect's trace at the lowest rank, so it takes no flagged trace's room.
     pub(super) fn keep(&mut self, link: usize, trace: TraceId, hash: u64) {
         if self.pins.get(hash).is_none() && !self.is_watched(hash) && self.pin(trace, hash, Rank::Related, 0) {
-            let hold = Hold { link: link as u16, until_ms: self.now.ms + KEPT_MS };
+            let hold = Hold { link: link as u16, until_ms: self.now.ms + KEPT_MS + self.suspects.late_ms };
             self.pins.get_mut(hash).expect("it was just pinned").held = Some(hold);
             self.pins.raise(hash, Rank::Related);
         }

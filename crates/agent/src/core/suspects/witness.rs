@@ -14,6 +14,7 @@ use backtrail_wire::fingerprints::Fingerprints;
 use serde::{Deserialize, Serialize};
 
 use super::Flagged;
+use super::fates::Fate;
 use crate::core::Agent;
 use crate::core::links::Link;
 use crate::core::watch::Ending;
@@ -83,6 +84,7 @@ impl Agent {
             list.is_settled = list.number < standing.oldest;
             unsaved.extend(list.is_settled.then_some(place));
         }
+        self.suspects.late_ms = self.links.iter().map(|link| link.standing.late_ms).max().unwrap_or(0);
     }
 
     /// Adds these to the link's newest list.
@@ -141,11 +143,11 @@ impl Agent {
         for (trace, hash) in found {
             let is_in_hand = self.pins.get(hash).is_some_and(|pin| !pin.is_late_work())
                 || matches!(self.ending(hash), Some(Ending::Stored(_)))
-                || self.suspects.by_trace.range((trace, 0)..=(trace, u64::MAX)).next().is_some();
+                || self.suspects.holds(trace);
             if unrenewed.contains(&self.settings.key.fingerprint(trace)) && !is_in_hand {
                 let (rule, error) = ("outcome_lost".into(), "its held trigger was lost".into());
                 let cause = Cause { rule, error, is_undecided: true, ..Cause::default() };
-                self.fire_as_of(Flagged { trace, class: Class::Error, cause, message: Vec::new(), parent: 0, came_ms });
+                self.conclude(Flagged::new(trace, Class::Error, cause, Vec::new(), came_ms), Fate::Fired);
             }
         }
     }

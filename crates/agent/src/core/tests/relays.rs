@@ -249,3 +249,24 @@ fn a_change_of_rules_leaves_no_waiting_request_uncounted() {
     });
     assert_eq!(counted(&report), [(2, 1); 2]);
 }
+
+#[test]
+fn a_gateways_failure_outlives_a_restart_though_its_trace_is_stored_as_slow() {
+    let mut rig = Rig::new(4 << 20);
+    export(&mut rig, &[call(1, "504")]);
+    rig.store(1, Class::Slow, None);
+    let mut rig = rig.restart();
+    rig.wait(6_000);
+    assert_eq!(rig.counts(Class::Error).fired, 1);
+}
+
+#[test]
+fn a_gateways_failure_for_a_browser_fires_though_the_pages_request_lies_above_it() {
+    let mut rig = Rig::new(4 << 20);
+    let page = record(1, LOOSE_VISIT, EXPORTED, Body::Span(&quote(9, 2, 0, &[])));
+    let fetch = record(1, LOOSE_VISIT, INNER, Body::Span(&quote(PARENT, 3, 9, &[])));
+    export_as(&mut rig, "shop", ("telemetry.sdk.language", "webjs"), &[fetch]);
+    export(&mut rig, &[page, call(1, "504")]);
+    rig.wait(6_000);
+    assert_eq!(rig.counts(Class::Error).fired, 1);
+}

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use backtrail_model::record::{LOOSE_VISIT, flag};
 use backtrail_model::{Fingerprint, OperationKey, Threshold};
 use backtrail_wire::ancestry::{
-    CENSUS_MS, Finding, FromHost, Health, Position, Standing, Step, Stray, Suspect, Tally, ToHost, VERSION, mark,
-    span_key,
+    CENSUS_MS, Finding, FromHost, Health, PRESUMING_VERSION, Position, Standing, Step, Stray, Suspect, Tally, ToHost,
+    VERSION, mark, span_key,
 };
 
 use super::pool_search::request;
@@ -49,7 +49,7 @@ fn slow(trace: u64) -> Vec<u8> {
 /// A coordinator's first list.
 fn list(run: u64, oldest: u64, traces: &[u64]) -> ToAgent {
     let traces = traces.iter().map(|&trace| KEY.fingerprint(id(trace))).collect();
-    ToAgent::Ancestry(ToHost::Witness { standing: Standing { run, oldest, newest: 1 }, traces }.into())
+    ToAgent::Ancestry(ToHost::Witness { standing: Standing { run, oldest, newest: 1, late_ms: 0 }, traces }.into())
 }
 
 fn upgraded(pool_bytes: usize) -> Rig {
@@ -71,7 +71,7 @@ fn taught(position: Position) -> Rig {
 
 impl Rig {
     fn raise_version(&mut self) {
-        (0..LINKS).for_each(|link| self.receive(link, ToAgent::ClusterVersion(VERSION)));
+        (0..LINKS).for_each(|link| self.receive(link, ToAgent::ClusterVersion(PRESUMING_VERSION)));
     }
 
     fn export_spans(&mut self, records: impl AsRef<[Vec<u8>]>) {
@@ -104,9 +104,17 @@ impl Rig {
 
     /// Answers every suspect that has been sent, and returns them.
     fn find_all(&mut self, health: Health, position: Position) -> Vec<(usize, Suspect)> {
+        self.answer_all(health, position, false)
+    }
+
+    fn presume_all(&mut self) {
+        self.answer_all(Health::Healthy, Position::Inner, true);
+    }
+
+    fn answer_all(&mut self, health: Health, position: Position, is_presumed: bool) -> Vec<(usize, Suspect)> {
         let suspects = self.suspects();
         for &(link, Suspect { number, .. }) in &suspects {
-            let findings = ToHost::Findings(vec![Finding { number, health, position: Some(position) }]);
+            let findings = ToHost::Findings(vec![Finding { number, health, position: Some(position), is_presumed }]);
             self.receive(link, ToAgent::Ancestry(findings.into()));
         }
         suspects
@@ -232,15 +240,89 @@ fn an_inner_operation_takes_no_pin_and_its_unproven_flood_yields_to_errors() {
     assert_eq!([Class::Error, Class::Slow].map(|class| rig.counts(class).fired), [1_024, 76]);
 }
 
-#[test]
-fn an_inner_operations_slow_requests_are_spared_until_it_turns_out_to_be_an_entry() {
+/// Looks have found its last 32 slow requests in this health.
+fn with_slow_looks(health: Health) -> Rig {
     let mut rig = taught(Position::Inner);
-    rig.export_spans(Vec::from_iter((1..=50).map(slow)));
-    assert_eq!(rig.agent.spared_triggers(), 49);
-    rig.wait(5_600);
-    assert_eq!(rig.find_all(Health::Unproven, Position::Outside).len(), 1);
-    assert_eq!(rig.find_all(Health::Unproven, Position::Outside).len(), 49);
-    assert_eq!(rig.counts(Class::Slow).fired, 50);
+    rig.export_spans(Vec::from_iter((2_000..2_032).map(slow)));
+    assert_eq!(rig.find_all(health, Position::Inner).len(), 32);
+    rig
+}
+
+#[test]
+fn an_inner_operations_slow_requests_are_spared_and_counted_until_a_look_finds_no_proof() {
+    for position in [Position::Outside, Position::Inner] {
+        let mut rig = with_slow_looks(Health::Healthy);
+        rig.export_spans(Vec::from_iter((1..=50).map(slow)));
+        assert_eq!((rig.agent.spared_triggers(), rig.refused(Class::Slow, RefusalReason::Unproven)), (49, 49));
+        rig.wait(5_600);
+        assert_eq!(rig.find_all(Health::Unproven, position).len(), 1);
+        assert_eq!(rig.find_all(Health::Unproven, position).len(), 49);
+        assert_eq!(rig.counts(Class::Slow).pending(), 50);
+    }
+}
+
+#[test]
+fn no_slow_request_is_spared_behind_a_proxy_or_while_the_census_would_not_find_an_outside_one() {
+    let mut called_from_outside = taught(Position::Inner);
+    called_from_outside.export_spans([slow(3_000)]);
+    called_from_outside.find_all(Health::Unproven, Position::Outside);
+    called_from_outside.export_spans(Vec::from_iter((2_000..2_040).map(slow)));
+    called_from_outside.find_all(Health::Healthy, Position::Inner);
+    for mut rig in [with_slow_looks(Health::Unproven), called_from_outside] {
+        rig.export_spans(Vec::from_iter((1..=50).map(slow)));
+        assert_eq!((rig.agent.spared_triggers(), rig.suspects().len()), (0, 50));
+    }
+}
+
+#[test]
+fn presumed_errors_are_stored_within_an_allowance_that_has_room_for_a_rare_kind_and_the_rest_are_refused() {
+    let mut rig = taught(Position::Inner);
+    rig.export_spans(Vec::from_iter((2_000..4_000).map(failed)));
+    assert_eq!(rig.counts(Class::Error).held, 2_000);
+    rig.presume_all();
+    let (stored, errors) = (rig.counts(Class::Slow).pending(), rig.counts(Class::Error));
+    assert!((128..140).contains(&stored), "{stored}");
+    assert_eq!((rig.refused(Class::Error, RefusalReason::Unproven), errors.fired), (2_000 - stored, 2_000 - stored));
+    assert_eq!((errors.dismissed, errors.held, rig.agent.reports.refusals.len()), (0, 0, 1_025));
+    rig.export_spans([failed(1), exported(2, SERVER, PARENT, 40, &[("http.status_code", "502")])]);
+    rig.presume_all();
+    assert_eq!([1, 2].map(|trace| rig.is_pinned(trace)), [false, true]);
+}
+
+#[test]
+fn no_refusal_is_unproven_before_the_cluster_version_has_that_reason() {
+    let mut rig = Rig::new(4 << 20);
+    (0..LINKS).for_each(|link| rig.receive(link, ToAgent::ClusterVersion(VERSION)));
+    rig.export_spans(Vec::from_iter((2_000..2_300).map(failed)));
+    rig.presume_all();
+    let errors = rig.counts(Class::Error);
+    assert_eq!((errors.refused_total(), errors.dismissed + rig.counts(Class::Slow).fired), (0, 300));
+}
+
+#[test]
+fn a_trigger_waits_for_a_coordinator_that_waits_for_late_exports() {
+    let mut rig = upgraded(4 << 20);
+    let standing = Standing { run: 1, late_ms: 10_000, ..Standing::default() };
+    rig.receive(0, ToAgent::Ancestry(ToHost::Witness { standing, traces: <_>::default() }.into()));
+    rig.export_spans([failed(1)]);
+    rig.wait(17_000);
+    assert_eq!(rig.counts(Class::Error).fired, 0);
+    rig.wait(1_000);
+    assert_eq!(rig.counts(Class::Error).fired, 1);
+}
+
+#[test]
+fn a_slow_request_that_waited_for_its_threshold_outlives_a_restart_while_it_is_held() {
+    let mut rig = upgraded(4 << 20);
+    rig.export_spans([slow(1)]);
+    for _ in 0..3 {
+        rig.wait(2_000);
+        let limit = Threshold { service: "rates".into(), operation: KEY.operation("quote"), slow_ns: 1, is_own: true };
+        rig.receive(0, ToAgent::Thresholds(vec![limit]));
+        assert_eq!(rig.counts(Class::Slow).held, 1);
+        rig = rig.restart();
+        rig.raise_version();
+    }
 }
 
 #[test]
@@ -304,7 +386,7 @@ fn a_request_with_a_parent_enters_the_fleet_only_if_its_operation_is_called_from
 /// The browser's spans lie under the request for its page, which was answered long before.
 #[test]
 fn no_request_waits_for_a_browsers_call() {
-    for (language, marks) in [("nodejs", 0), ("webjs", mark::UNAWAITED)] {
+    for (language, marks) in [("nodejs", 0), ("webjs", mark::UNAWAITED | mark::DEVICE)] {
         let mut rig = upgraded(4 << 20);
         let call = record(1, LOOSE_VISIT, flag::AUTOMATIC, Body::Span(&quote(2, CLIENT, PARENT, &[])));
         export_as(&mut rig, "shop", ("telemetry.sdk.language", language), &[call]);
