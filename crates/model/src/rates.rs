@@ -96,6 +96,16 @@ impl Requests {
         self.durations.add(&other.durations);
         self.slow_ns = self.slow_ns.max(other.slow_ns);
     }
+
+    /// Takes out requests that were added before.
+    pub fn remove(&mut self, other: &Self) {
+        self.count = self.count.saturating_sub(other.count);
+        self.failed = self.failed.saturating_sub(other.failed);
+        for (bucket, count) in other.durations.buckets() {
+            let left = self.durations.count_of(bucket);
+            *left = left.saturating_sub(count);
+        }
+    }
 }
 
 /// The requests of one operation on one host.
@@ -126,12 +136,14 @@ pub struct RateReport {
     pub amendments: Vec<Amendment>,
 }
 
-/// Requests that an earlier report took for calls from inside the fleet. Some of them may have entered it here.
+/// Requests that an earlier report took for calls from inside the fleet, or for entries. Some of them may have been the other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
     /// Of that report.
     pub start_unix_ms: u64,
     pub requests: Requests,
+    #[serde(default, with = "crate::version::Since::<13>")]
+    pub were_entries: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

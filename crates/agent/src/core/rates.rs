@@ -145,8 +145,7 @@ impl Rates {
     pub fn recall_copy(&mut self, trace: TraceId, head: &SpanHead<'_>, has_failed: bool) {
         let hash = Copies::hash(trace, head);
         if self.copies.get(hash).is_none() {
-            self.copies
-                .note(hash, Counted::before_restart(head.duration_ns().filter(|&ns| ns <= LONGEST_NS), has_failed));
+            self.copies.note(hash, Counted::before_restart(duration_ns(head), has_failed));
         }
     }
 
@@ -176,6 +175,7 @@ impl Rates {
         })
     }
 
+    /// Returns whether the span has added a request and a failure, unless it is a further copy.
     #[inline]
     fn count(
         &mut self,
@@ -185,12 +185,12 @@ impl Rates {
         role: Role,
         is_nested: bool,
         has_failed: bool,
-    ) {
-        let Some(row) = row else { return };
-        let duration_ns = head.duration_ns().filter(|&ns| ns <= LONGEST_NS);
+    ) -> Option<(bool, bool)> {
+        let (row, duration_ns) = (row?, duration_ns(head));
         let copy = (header.flags & flag::REPEATABLE != 0).then(|| Copies::hash(header.trace, head));
         if let Some(counted) = copy.and_then(|hash| self.copies.get(hash)) {
-            return counted.update(&mut self.open, row, duration_ns, has_failed);
+            counted.update(&mut self.open, row, duration_ns, has_failed);
+            return None;
         }
         if u64::from(head.kind) == KIND_CONSUMER {
             self.polls.note(header.trace, head, row, &self.open.rows[row]);
@@ -209,7 +209,13 @@ impl Rates {
             requests.count += 1;
             duration_ns.into_iter().for_each(|ns| requests.durations.count(ns));
         }
+        Some((is_request, news.is_failure))
     }
+}
+
+#[inline]
+fn duration_ns(head: &SpanHead<'_>) -> Option<u64> {
+    head.duration_ns().filter(|&ns| ns <= LONGEST_NS)
 }
 
 /// Judges a span by the fields at these places alone. `buffer` only lends its room.
@@ -264,7 +270,9 @@ impl Agent {
             let by_name = (held.generation, enters_fleet, xxh3_64(head.name));
             let row = rates.shortcuts.get(&by_name).map(|shortcut| shortcut.row).unwrap_or_else(|| {
                 let names = self.judge.cause("", span, &held.source);
-                let row = rates.row(names.service, self.settings.key.operation(&names.operation), enters_fleet);
+                // A browser's or a phone's request enters the fleet where it is served.
+                let is_entry = enters_fleet && !held.source.is_a_devices();
+                let row = rates.row(names.service, self.settings.key.operation(&names.operation), is_entry);
                 rates.polls.rows.extend(
                     row.filter(|&row| rates.open.rows[row].operation != OperationKey::OTHERS && only_receives(span)),
                 );
@@ -283,11 +291,17 @@ impl Agent {
                 rates.shortcuts.insert(by_template(template), Shortcut { row, enters_fleet, outline, is_delivery });
             }
             let stock = row.filter(|_| holds_triggers && header.visit == LOOSE_VISIT);
-            let entry = stock.filter(|_| enters_fleet);
-            let row = entry.filter(|_| has_unknown_caller(header, &head)).map(|row| rates.callee_row(row)).or(row);
-            rates.count(row, header, &head, role, is_nested(header, &head, span), has_failed);
             let key = |row: &RateRow| operation_key(&row.service, row.operation);
             stock_request = stock.map(|row| (key(&rates.open.rows[row]), enters_fleet));
+            let placer = stock_request.filter(|_| has_unknown_caller(header, &head)).map(|(operation, _)| operation);
+            let entries = stock.filter(|&row| rates.open.rows[row].is_entry);
+            let candidate = entries.map(|entries| rates.candidate(header.trace, &head, entries, placer));
+            let (row, is_nested) = (candidate.map(|it| rates.row_of(it)).or(row), is_nested(header, &head, span));
+            if let Some((added, candidate)) =
+                rates.count(row, header, &head, role, is_nested, has_failed).zip(candidate)
+            {
+                rates.place_by_top(header.trace, &head, (candidate, is_nested), added);
+            }
         }
         let flags = match is_delivery {
             true if is_cancelled() => flag::ENTRY | flag::CANCELLED,
@@ -373,18 +387,16 @@ impl Agent {
         let mut report = std::mem::replace(&mut rates.open, RateReport { id, is_whole, ..<_>::default() });
         report.is_whole &= is_on_time && self.totals.dropped_records == rates.dropped_records;
         rates.polls.strike_from(&mut report.rows);
-        report.rows.retain(|row| row.requests.count + row.requests.failed > 0);
+        rates.callees.end_interval(&mut report, id.sequence.saturating_sub(KEPT_REPORTS as u64), now_ms);
         for row in report.rows.iter_mut().filter(|row| row.is_entry || callees::is_unplaced(row)) {
             row.requests.slow_ns = self.judge.timings.slow_ns(&row.service, row.operation);
         }
         if rates.closed.len() == KEPT_REPORTS {
             rates.closed.pop_front();
         }
-        let start_unix_ms = report.start_unix_ms;
         rates.closed.push_back(report.into());
         rates.places.clear();
         rates.doubtful_places.clear();
-        rates.callees.end_interval(start_unix_ms, now_ms);
         rates.shortcuts.clear();
         rates.dropped_records = self.totals.dropped_records;
         rates.date_open_interval(now_ms);

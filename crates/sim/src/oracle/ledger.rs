@@ -87,7 +87,7 @@ impl Oracle {
             RefusalReason::Overload => !end.scenario.overloaded,
             RefusalReason::PinSpace => !end.may_run_out_of_pins(),
             RefusalReason::StoreFull => !was_full,
-            RefusalReason::TooLarge | RefusalReason::OriginLost => true,
+            RefusalReason::TooLarge | RefusalReason::OriginLost | RefusalReason::Unproven => true,
             // `Oracle::refuse` judges each trace that is called not found or unreachable.
             RefusalReason::LaneFull | RefusalReason::NotFound | RefusalReason::Unreachable => false,
         };

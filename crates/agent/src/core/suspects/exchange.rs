@@ -17,6 +17,8 @@ use crate::core::Agent;
 const PATIENT_MS: u64 = 20_000;
 /// A suspect that is late when it is sent has this long for its finding.
 const LEAST_WAIT_MS: u64 = 1_000;
+/// A coordinator tells of a false entry within this time of its span, even if its caller's span came an export later.
+const REFUTED_MS: u64 = 15_000;
 const REVIEW_INTERVAL_MS: u64 = 200;
 
 impl Agent {
@@ -89,7 +91,11 @@ impl Agent {
                 self.note_standing(link, standing);
                 self.witness(link, traces);
             }
-            ToHost::CalledFromInside(operations) => self.suspects.operations.refute(&operations, self.now.ms),
+            ToHost::CalledFromInside(operations) => {
+                self.suspects.operations.refute(&operations, self.now.ms);
+                let came_ms = self.now.ms.saturating_sub(REFUTED_MS + self.suspects.late_ms);
+                self.rates.contradict(|operation| operations.contains(&(operation as u32)), true, came_ms);
+            }
             ToHost::Strays(strays) => strays.into_iter().for_each(|stray| self.probe_stray(stray)),
             ToHost::Look { number, traces } => {
                 let outlines = self.outline(&traces);
@@ -103,9 +109,10 @@ impl Agent {
         let fires = health != Health::Healthy && self.suspects.open.get(&number).is_some_and(|it| it.held.is_some());
         let open = if fires { Some(self.withdraw(number)) } else { self.suspects.remove(number) };
         let Some(Open { suspect, operation, held, came_ms, is_stray, .. }) = open else { return };
-        if position == Some(Position::Outside) {
-            self.rates.doubt_calls(operation, came_ms);
-        } else if is_stray {
+        if let Some(position) = position {
+            self.rates.contradict(|other| other == operation, position != Position::Outside, came_ms);
+        }
+        if is_stray && position != Some(Position::Outside) {
             return;
         }
         let (operations, now_ms) = (&mut self.suspects.operations, self.now.ms);

@@ -27,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use backtrail_model::outcome::{KIND_CLIENT, KIND_SERVER};
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, LOOSE_VISIT};
-use backtrail_model::{Cause, Class, OperationKey, TraceId};
+use backtrail_model::{Cause, Class, TraceId};
 use backtrail_rules::decides_outcome;
 use backtrail_wire::ancestry::{OwnSpan, Suspect, VERSION};
 pub use operations::key as operation_key;
@@ -119,8 +119,9 @@ impl Suspects {
         review_ms.into_iter().chain(self.census.due_ms).min()
     }
 
-    pub fn operation(&self, service: &str, operation: OperationKey) -> Operation {
-        self.operations.get(operations::key(service, operation))
+    /// By its [`operation_key`].
+    pub fn operation(&self, key: u64) -> Operation {
+        self.operations.get(key)
     }
 
     /// Of the held and the spared triggers.

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod behind;
+mod callees;
 mod changed_rules;
 mod clocks;
 mod earlier_copies;

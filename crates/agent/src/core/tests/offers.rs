@@ -310,7 +310,7 @@ fn refused_triggers_are_reported() {
         .unwrap();
     let host = HostId::of("host");
     assert_eq!(refusals, [Refusal { trace: id(1), class: Class::Slow, reason: RefusalReason::Overload, host }]);
-    assert_eq!(status.ledger[0], Counts { fired: 6, refused: [1, 0, 4, 0, 0, 0, 0, 0], ..Counts::default() });
+    assert_eq!(status.ledger[0], Counts { fired: 6, refused: [1, 0, 4, 0, 0, 0, 0, 0, 0], ..Counts::default() });
 }
 
 #[test]

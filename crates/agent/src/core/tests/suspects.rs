@@ -16,11 +16,11 @@ use super::relays::{export_as, quote};
 use super::*;
 
 const EXPORTED: u8 = flag::TOP | flag::ENTRY | flag::AUTOMATIC | flag::REPEATABLE;
-const SERVER: u8 = 2;
-const CLIENT: u8 = 3;
-const CONSUMER: u8 = 5;
-const PARENT: u64 = 7;
-const FAILED: &[(&str, &str)] = &[("http.status_code", "500")];
+pub const SERVER: u8 = 2;
+pub const CLIENT: u8 = 3;
+pub const CONSUMER: u8 = 5;
+pub const PARENT: u64 = 7;
+pub const FAILED: &[(&str, &str)] = &[("http.status_code", "500")];
 
 /// A span with the ID 2. Its IDs and kind come before its times, as in any span from the OTLP ports.
 fn stock_span(kind: u8, parent: u64, duration_ms: u64, attributes: &[(&str, &str)]) -> Vec<u8> {
@@ -30,7 +30,7 @@ fn stock_span(kind: u8, parent: u64, duration_ms: u64, attributes: &[(&str, &str
     [&head, &[0x30, kind][..], &common[after_kind..]].concat()
 }
 
-fn exported(trace: u64, kind: u8, parent: u64, duration_ms: u64, attributes: &[(&str, &str)]) -> Vec<u8> {
+pub fn exported(trace: u64, kind: u8, parent: u64, duration_ms: u64, attributes: &[(&str, &str)]) -> Vec<u8> {
     record(trace, LOOSE_VISIT, EXPORTED, Body::Span(&stock_span(kind, parent, duration_ms, attributes)))
 }
 
@@ -38,7 +38,7 @@ fn failed(trace: u64) -> Vec<u8> {
     exported(trace, SERVER, PARENT, 40, FAILED)
 }
 
-fn healthy(trace: u64) -> Vec<u8> {
+pub fn healthy(trace: u64) -> Vec<u8> {
     exported(trace, SERVER, PARENT, 40, &[])
 }
 
@@ -59,7 +59,7 @@ fn upgraded(pool_bytes: usize) -> Rig {
 }
 
 /// Its operation has been found 32 times in this position.
-fn taught(position: Position) -> Rig {
+pub fn taught(position: Position) -> Rig {
     let mut rig = upgraded(8 << 20);
     rig.export_spans(Vec::from_iter((1_000..1_100).map(healthy)));
     assert_eq!(rig.find_all(Health::Healthy, position).len(), 32);
@@ -70,15 +70,15 @@ fn taught(position: Position) -> Rig {
 }
 
 impl Rig {
-    fn raise_version(&mut self) {
+    pub fn raise_version(&mut self) {
         (0..LINKS).for_each(|link| self.receive(link, ToAgent::ClusterVersion(PRESUMING_VERSION)));
     }
 
-    fn export_spans(&mut self, records: impl AsRef<[Vec<u8>]>) {
+    pub fn export_spans(&mut self, records: impl AsRef<[Vec<u8>]>) {
         self.ingest(Batch { records: &records.as_ref().concat(), ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) });
     }
 
-    fn suspects(&mut self) -> Vec<(usize, Suspect)> {
+    pub fn suspects(&mut self) -> Vec<(usize, Suspect)> {
         let batches = self.take(|link, message| match message {
             ToCoordinator::Ancestry(FromHost::Suspects(all)) => Some(Vec::from_iter(all.iter().map(|&it| (link, it)))),
             _ => None,
@@ -103,7 +103,7 @@ impl Rig {
     }
 
     /// Answers every suspect that has been sent, and returns them.
-    fn find_all(&mut self, health: Health, position: Position) -> Vec<(usize, Suspect)> {
+    pub fn find_all(&mut self, health: Health, position: Position) -> Vec<(usize, Suspect)> {
         self.answer_all(health, position, false)
     }
 
@@ -534,7 +534,7 @@ fn the_fleets_rates_have_an_outside_request_that_no_probe_meets() {
         assert!((1..10).contains(&probes.len()), "{}", probes.len());
         let [parent, waited_ms] = [probes[0].1.parent, probes[0].1.waited_ms.into()];
         assert_eq!([parent, waited_ms], [span_key(KEY, id(100), PARENT), 13_000]);
-        let known = rig.agent.suspects.operation("rates", KEY.operation("quote"));
+        let known = rig.agent.suspects.operation(operation);
         assert_eq!(known.is_always_inner(), amended == 0);
         rig.wait(10_000);
         let amendments = Vec::from_iter(rig.reports(Some(first.id)).iter().flat_map(|it| it.amendments.clone()));
@@ -550,17 +550,6 @@ fn known_issue_a_gateway_that_has_exported_no_call_is_told_from_an_ingress() {
     let mut rig = taught(Position::Outside);
     rig.export_spans([healthy(1)]);
     assert_eq!(rig.marks(1) & mark::CALLED_FROM_OUTSIDE, 0, "KNOWN ISSUE: both leave the same spans");
-}
-
-/// This host has the fingerprint of trace 1, and no record that could give its ID.
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: nobody counts it")]
-fn known_issue_a_held_trigger_that_is_lost_with_its_traces_only_host_is_counted() {
-    let mut rig = upgraded(4 << 20);
-    rig.receive(0, list(5, 1, &[1]));
-    rig.agent.link_down(rig.now, 0);
-    rig.wait(10_000);
-    assert_eq!(rig.counts(Class::Error).fired, 1, "KNOWN ISSUE: nobody counts it");
 }
 
 #[test]

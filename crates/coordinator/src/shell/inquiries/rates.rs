@@ -118,8 +118,11 @@ impl Sums {
                 slice.operation(&Text::const_new(part), OperationKey::OTHERS).1.requests.add(&row.requests);
             }
         }
-        for Amendment { start_unix_ms, requests } in &report.amendments {
-            if let Some(Interval { slice, encoded, .. }) = self.intervals.get_mut(start_unix_ms) {
+        for Amendment { start_unix_ms, requests, were_entries } in &report.amendments {
+            if let Some(Interval { slice, encoded, is_whole, .. }) = self.intervals.get_mut(start_unix_ms) {
+                if *were_entries && is_whole.contains_key(&host) {
+                    slice.operation(&Text::const_new(ENTRIES), OperationKey::OTHERS).1.requests.remove(requests);
+                }
                 slice.operation(&Text::const_new(DOUBTFUL_ENTRIES), OperationKey::OTHERS).1.requests.add(requests);
                 (slice.coverage.reports, *encoded) = (slice.coverage.reports + 1, None);
             }
@@ -279,7 +282,16 @@ fn an_amendment_gives_an_earlier_slice_a_later_version_with_doubtful_entries() {
     sums.add(host.0, &report(100_000, Vec::new()));
     assert_eq!(read(&mut sums), (1, Vec::new()));
     let requests = backtrail_model::rates::Requests { count: 5, ..<_>::default() };
-    let next = report(110_000, vec![Amendment { start_unix_ms: 100_000, requests }]);
+    let next = report(110_000, vec![Amendment { start_unix_ms: 100_000, requests, were_entries: false }]);
     (0..2).for_each(|_| sums.add(host.0, &next));
     assert_eq!(read(&mut sums), (2, vec![(DOUBTFUL_ENTRIES.into(), 5)]));
+
+    let some = |count| backtrail_model::rates::Requests { count, ..<_>::default() };
+    let entries = &mut sums.intervals.get_mut(&100_000).unwrap().slice;
+    entries.operation(&ENTRIES.into(), OperationKey::OTHERS).1.requests.add(&some(9));
+    sums.add(
+        host.0,
+        &report(120_000, vec![Amendment { start_unix_ms: 100_000, requests: some(2), were_entries: true }]),
+    );
+    assert_eq!(read(&mut sums), (3, vec![(DOUBTFUL_ENTRIES.into(), 7), (ENTRIES.into(), 7)]));
 }
