@@ -5,7 +5,7 @@
 **Cause.** A status counted a trigger only once it had fired. The ledger's unknown stretch begins at a host's last status, and such a span came up to 7 s before that.
 
 **Fix.** A status says how many triggers of each class are held. When the pool is lost, the store takes off those that a coordinator has stored, and counts the rest as refused, with the reason `unproven`. A trigger that came after the last status lies in the unknown stretch.
-A coordinator also stores a presumed error whose host it can no longer tell.
+A coordinator also stores a presumed error whose host is lost before it has had time to report that.
 
 **Cost.** The count includes triggers that the coordinator dismissed after the host's last status. That is why the reason is not `origin_lost`, which pages. The traces are not named.
 

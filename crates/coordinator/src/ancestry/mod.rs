@@ -356,17 +356,17 @@ impl Ancestry {
                     is_presumed: chain.is_presumed,
                 });
             }
-            // Only its origin can count a presumed error.
-            let is_owed = |it: HeldTrigger| {
-                health != Health::Healthy || chain.is_presumed && !is_heard && it.class == Class::Error
-            };
-            match suspect.trigger.is_some_and(is_owed) {
-                true => {
-                    self.list_again(&mut case);
-                    self.firing.push_back((*now + STALL, case));
-                }
-                false => self.close(&case),
+            let is_owed = |it: HeldTrigger| health != Health::Healthy || chain.is_presumed && it.class == Class::Error;
+            if !suspect.trigger.is_some_and(is_owed) {
+                self.close(&case);
+                continue;
             }
+            // A presumed error is pending until its origin has reported it. No witness need store it once that has been told.
+            match health == Health::Healthy && is_heard {
+                true => case.list.take().into_iter().for_each(|list| self.lists.leave(list)),
+                false => self.list_again(&mut case),
+            }
+            self.firing.push_back((*now + STALL, case));
         }
     }
 

@@ -355,3 +355,13 @@ fn a_lost_hosts_presumed_error_is_stored_since_nobody_else_can_count_it() {
     rig.run(12_000);
     assert_eq!(rig.revisions.len(), 1);
 }
+
+#[test]
+fn a_presumed_error_is_pending_until_its_host_has_had_time_to_report_it() {
+    let mut rig = fleet(&[CALL, ENTRY]);
+    suspect(&mut rig, false);
+    rig.run(6_200);
+    assert!(!findings(&mut rig).is_empty() && is_pending(&mut rig));
+    rig.run(3_000);
+    assert!(!is_pending(&mut rig) && rig.revisions.is_empty());
+}
