@@ -113,7 +113,8 @@ impl Agent {
 
     /// It takes only spare room, so it displaces no other trace. A trace that is kept as slow keeps that class.
     fn stores_presumed(&mut self, flagged: &Flagged) -> bool {
-        let has_room = self.pins.has_spare_room() && self.links.iter().all(|link| link.shares.has_room());
+        let is_shedding = self.links.iter().any(|link| link.is_live() && link.shares.highest_shed().is_some());
+        let has_room = self.pins.has_spare_room() && !is_shedding;
         flagged.class == Class::Error
             && has_room
             && !self.has_fired(flagged.trace)

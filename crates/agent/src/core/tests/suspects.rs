@@ -289,6 +289,18 @@ fn presumed_errors_are_stored_within_an_allowance_that_has_room_for_a_rare_kind_
     assert_eq!([1, 2].map(|trace| rig.is_pinned(trace)), [false, true]);
 }
 
+/// A coordinator that takes over a lost one's traces wants no more than its share, though it refuses none.
+#[test]
+fn a_presumed_error_is_stored_unless_a_coordinator_refuses_traces() {
+    for (shares, is_stored) in [(wanting(0.9), true), (shedding(0.9), false)] {
+        let mut rig = taught(Position::Inner);
+        rig.receive(owners(1)[1], shares);
+        rig.export_spans([failed(1)]);
+        rig.presume_all();
+        assert_eq!(rig.is_pinned(1), is_stored);
+    }
+}
+
 #[test]
 fn no_refusal_is_unproven_before_the_cluster_version_has_that_reason() {
     let mut rig = Rig::new(4 << 20);
