@@ -19,6 +19,7 @@
 mod admission;
 mod ancestry;
 mod coordinator;
+mod declared_routes;
 mod fleet;
 mod ids;
 mod intake;
@@ -36,10 +37,11 @@ mod trace;
 
 pub use admission::Bottleneck;
 pub use coordinator::{Coordinator, Done, Job, MAX_TICK_INTERVAL};
+pub use declared_routes::{Route, RouteList};
 pub use fleet::LinkAction;
 pub use ids::LinkId;
 pub use intake::{Intake, IntakeError};
-pub use settings::{Following, Route, Settings};
+pub use settings::{Following, Settings};
 pub use shell::{Config, run};
 pub use stats::Stats;
 pub use trace::{Progress, Timer};

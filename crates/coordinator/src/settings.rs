@@ -1,13 +1,11 @@
 //! What an operator can choose.
 
-use std::str::FromStr;
 use std::time::Duration;
 
-use backtrail_model::conceal::is_alias;
-use backtrail_model::service::answers_to;
+use backtrail_model::ClusterKey;
 use backtrail_model::tier::Identity;
-use backtrail_model::{ClusterKey, Text};
-use backtrail_proof::Sent;
+
+use crate::Route;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -68,40 +66,4 @@ pub enum Following {
     Always,
     #[default]
     Never,
-}
-
-/// An operator's word that a service is reached only by calls that name it, or that dial this address.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Route {
-    pub service: Text,
-    /// With no port, it stands for every port.
-    pub address: Option<Text>,
-}
-
-impl Route {
-    /// A call that says nothing of its receiver, or has a redacted name for it, may be on any route.
-    pub(crate) fn may_carry(&self, call: &Sent) -> bool {
-        let Some(target) = call.target.as_deref().filter(|to| !(to.service.is_empty() && to.dialled.is_empty())) else {
-            return true;
-        };
-        let without_port = target.dialled.rsplit_once(':').map_or("", |(host, _)| host);
-        let is_dialled =
-            |address: &Text| [&*target.dialled, without_port].iter().any(|name| address.eq_ignore_ascii_case(name));
-        [&target.service, &target.dialled].iter().any(|name| is_alias(name.as_bytes()))
-            || answers_to(&target.service, &self.service)
-            || answers_to(&self.service, &target.service)
-            || self.address.as_ref().is_some_and(is_dialled)
-    }
-}
-
-impl FromStr for Route {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (service, address) = text.split_once('=').map_or((text, None), |(service, to)| (service, Some(to.trim())));
-        if service.trim().is_empty() || address == Some("") {
-            return Err("give SERVICE or SERVICE=ADDRESS, as in billing=billing.internal:8080");
-        }
-        Ok(Self { service: service.trim().into(), address: address.map(Into::into) })
-    }
 }

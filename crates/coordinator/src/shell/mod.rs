@@ -29,7 +29,7 @@ use self::lanes::Lanes;
 use self::strain::Strain;
 use self::workers::Workers;
 use crate::ids::MOST_PARTS;
-use crate::{Coordinator, Following, LinkId, Route, Settings};
+use crate::{Coordinator, Following, LinkId, RouteList, Settings};
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "coordinator")]
@@ -62,8 +62,8 @@ pub struct Config {
     pub export_delay: Duration,
     /// Declares that a service with a stock SDK is reached only by calls that name it or dial ADDRESS, so that traces
     /// with no such call can be complete. Repeatable. A wrong route can make a partial trace look complete.
-    #[arg(long = "route", env = "BACKTRAIL_ROUTE", value_name = "SERVICE[=ADDRESS]", value_delimiter = ',')]
-    pub routes: Vec<Route>,
+    #[arg(long = "route", env = "BACKTRAIL_ROUTE", value_name = "SERVICE[=ADDRESS]")]
+    pub routes: Vec<RouteList>,
     /// Declares that every call is traced, and that every proxy marks its replies. A trace whose calls all got direct
     /// replies then skips the roll call, and no other host watches it. If that is untrue, a partial trace can look complete.
     #[arg(long, env = "BACKTRAIL_ALL_CALLS_DIRECT")]
@@ -168,7 +168,7 @@ async fn serve(config: &Config, node: Node, shutdown: &CancellationToken) -> any
         memory: config.memory,
         max_traces: config.max_traces as usize,
         export_delay: config.export_delay,
-        routes: config.routes.clone(),
+        routes: config.routes.iter().flat_map(|list| list.0.clone()).collect(),
         all_calls_direct: config.all_calls_direct,
         notes: config.notes,
         merger: config.merger,
