@@ -4,7 +4,6 @@ use backtrail_model::attribute::{self, field};
 use backtrail_model::outcome::{KIND_CLIENT, KIND_CONSUMER, KIND_SERVER};
 use backtrail_model::proto::{SpanHead, repeated};
 use backtrail_model::{Basis, RootCause, Text};
-use backtrail_pack::Outline;
 use backtrail_rules::{Callee, Redactor};
 use futures::TryStreamExt;
 
@@ -39,7 +38,7 @@ impl Opened {
     /// The dependency that its cause waited for, if that is a wait.
     pub(crate) async fn find_dependency(&self) -> Result<Option<Text>, Unavailable> {
         let evidence = &self.evidence;
-        let RootCause { basis, site, .. } = Outline::cause(&evidence.headline, &evidence.triggers, &evidence.gaps);
+        let RootCause { basis, site, .. } = evidence.cause();
         if basis != Basis::Wait || site.span == 0 || !self.is_small() {
             return Ok(None);
         }

@@ -61,8 +61,8 @@ impl Case {
     }
 
     /// Whether a ruling may have made the doubt of a seal with these suspects near, or remote.
-    pub(crate) fn may_change_doubt(&self, suspects: HostMask) -> bool {
-        self.changes().any(|change| change.may_concern(suspects))
+    pub(crate) fn may_change_doubt(&self, suspects: HostMask, is_near: bool) -> bool {
+        self.changes().any(|change| change.may_concern(suspects) || change.may_concern_bystanders(is_near))
     }
 
     /// The hosts whose silence rulings have added to the seal.
@@ -146,7 +146,7 @@ impl<'a> Standing<'a> {
     fn take(&mut self, hits: &[Hit<'a>], latest: &Revision) -> Option<Ruled> {
         let Filed { position, committed_unix_us, .. } = *hits.first()?.filed;
         let is_news = |hit: &&Hit<'a>| match hit.filed.ruling.change {
-            Change::Add { ref host, cause, .. } => {
+            Change::Add { ref host, cause, .. } | Change::Doubt { ref host, cause, .. } => {
                 let (key, change) = ((HostId::of(host), cause), &hit.filed.ruling.change);
                 let first = self.added.get(&key).map(|&(first, _)| first);
                 self.added.insert(key, (first.unwrap_or(change), position)).is_none()

@@ -2,7 +2,7 @@
 
 use backtrail_model::open_calls::Proximity;
 use backtrail_model::{Basis, Category, Doubt, Gap, GapReason, Site, Text, TriggerNote, Wait};
-use backtrail_pack::{Evidence, Outline, Verdict};
+use backtrail_pack::{Evidence, Verdict};
 use serde::Serialize;
 
 use crate::doubt::{MayLack, nearness};
@@ -81,8 +81,8 @@ struct ShownCause {
 
 impl ShownCause {
     fn of(Opened { evidence, dependency, pod, .. }: &Opened) -> Self {
-        let cause = Outline::cause(&evidence.headline, &evidence.triggers, &evidence.gaps);
-        let rule = TriggerNote::main(&evidence.triggers, &evidence.gaps).map(|trigger| trigger.cause.rule.clone());
+        let cause = evidence.cause();
+        let rule = evidence.main_trigger().map(|trigger| trigger.cause.rule.clone());
         Self {
             timed_out: cause.is_timeout(),
             dependency: dependency.clone(),

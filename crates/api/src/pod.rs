@@ -3,7 +3,6 @@
 use backtrail_model::origin::{NAMESPACE_KEY, POD_KEY};
 use backtrail_model::proto::{SpanHead, repeated};
 use backtrail_model::{RootCause, SpanGroup, Text};
-use backtrail_pack::Outline;
 use backtrail_rules::name;
 use futures::TryStreamExt;
 use serde::Serialize;
@@ -22,7 +21,7 @@ impl Opened {
     /// Sets [`Self::pod`]. The trace is worth showing without it, so a failure to read is passed over.
     pub(crate) async fn with_pod(mut self) -> Self {
         let evidence = &self.evidence;
-        let RootCause { site, .. } = Outline::cause(&evidence.headline, &evidence.triggers, &evidence.gaps);
+        let RootCause { site, .. } = evidence.cause();
         if site.span == 0 || !self.is_small() {
             return self;
         }

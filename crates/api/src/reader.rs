@@ -278,9 +278,9 @@ impl Reader {
         // Only coordinators read the skeleton, and a large trace's takes megabytes.
         evidence.skeleton = Vec::new();
         evidence.rename(&self.old_names.renamings(&*self.store, trace.shard(self.store.shards()), &all).await?);
-        last.changes().for_each(|change| change.apply(&mut evidence.gaps));
+        last.changes().for_each(|change| evidence.take_ruling(change));
         let evidence = self.with_earlier_stays(trace, &all, evidence).await?;
-        let outline = Outline::of(&evidence.headline, &evidence.triggers, &evidence.gaps);
+        let outline = evidence.outline();
         let seal_bytes = held_bytes(&seal);
         let is_small = last.seal.location.block.len <= SHARED_BLOCK_BYTES && seal_bytes <= MOST_KEPT_BYTES;
         let seal = is_small.then_some(seal);
@@ -315,7 +315,7 @@ impl Reader {
             dependency: None,
             expires_unix_us: None,
             pod: None,
-            outline: Outline::of(&evidence.headline, &evidence.triggers, &evidence.gaps),
+            outline: evidence.outline(),
             evidence,
             revisions: Vec::new(),
             seal_bytes: held_bytes(&seal),

@@ -95,7 +95,8 @@ fn covering(values: impl Iterator<Item = u64> + Clone) -> RangeInclusive<u64> {
 
 /// A block keeps only these of a seal's fields.
 fn seal_of(trace: TraceId, evidence: Evidence, spans: Vec<SpanGroup>) -> Seal {
-    let Evidence { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton } = evidence;
+    let Evidence { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton, .. } =
+        evidence;
     Seal {
         trace,
         attempt: <_>::default(),

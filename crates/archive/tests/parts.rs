@@ -19,7 +19,16 @@ mod workload;
 fn content(seal: &Seal) -> Content {
     let Seal { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton, .. } =
         seal.clone();
-    let evidence = Evidence { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton };
+    let evidence = Evidence {
+        gaps,
+        triggers,
+        trigger_count,
+        headline,
+        as_of_unix_us,
+        watched_until_unix_us,
+        skeleton,
+        unruled_gaps: None,
+    };
     Content { evidence: Some(evidence), spans: seal.spans.to_otlp() }
 }
 

@@ -65,6 +65,26 @@ impl Category {
     }
 }
 
+impl Cause {
+    /// Keeps all that decides a trigger's [category](TriggerNote::category_with), and no text from the application.
+    pub fn class_only(&self) -> Self {
+        let Self {
+            rule,
+            service: _,
+            operation: _,
+            error,
+            threshold_ns,
+            related: _,
+            related_to,
+            is_undecided,
+            silent_host,
+        } = self.clone();
+        let has_failed = error == Self::REQUEST_FAILED || (self.is_baseline() && !error.is_empty());
+        let error = if has_failed { Self::REQUEST_FAILED } else { "" }.into();
+        Self { rule, error, threshold_ns, related_to, is_undecided, silent_host, ..Self::default() }
+    }
+}
+
 impl TriggerNote {
     pub fn category(&self) -> Category {
         let cause = &self.cause;

@@ -72,6 +72,10 @@ pub struct RosterEntry {
     /// When the roster took its present or last stay. Zero if that is not known.
     #[serde(default, with = "Since::<12>")]
     pub listed_unix_ms: u64,
+    /// Its pools that may lately have been lost with requests in flight, each with the time of day from which such a request
+    /// may have begun. A change in this alone makes no new roster.
+    #[serde(default, with = "Since::<13>")]
+    pub serving_pools: Vec<(Epoch, u64)>,
 }
 
 impl RosterEntry {

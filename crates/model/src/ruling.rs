@@ -6,12 +6,14 @@
 //!
 //! Postcard names no fields, and logs hold these types. So each keeps its fields, and a new [`Change`] goes last.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::open_calls::HostMask;
+use crate::version::Version;
 use crate::{Doubt, Gap, GapReason, HostId, RosterEntry, Text, TraceId};
 
 /// What a seal says so that rulings can reach it without its gaps being read.
@@ -61,16 +63,28 @@ impl Gap {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Change {
-    /// Adds an `unverified` gap, which later seals keep. A later seal can end only one whose cause is silence.
+    /// What [`Self::Doubt`] is written as before cluster version 13. It drops the `parent_span` of a gap that it replaces, and
+    /// its gap counts for the trace's class. Every read applies it again, so it must go on doing that.
     Add { host: Text, cause: Doubt, detail: Text },
     /// Ends a seal's own gap for a silent bystander. It touches no later seal, and no gap that a ruling added.
     Lift(HostId),
+    /// Adds an `unverified` gap, which later seals keep. A later seal can end only one whose cause is silence. It never makes a
+    /// near doubt remote, and changes no class.
+    Doubt { host: Text, cause: Doubt, detail: Text },
 }
 
 impl Change {
+    /// The change as a cluster of that version can store it.
+    pub fn in_version(self, version: Version) -> Self {
+        match self {
+            Self::Doubt { host, cause, detail } if version < Version(13) => Self::Add { host, cause, detail },
+            change => change,
+        }
+    }
+
     pub fn apply(&self, gaps: &mut Vec<Gap>) {
         match self {
-            Self::Add { host, cause, detail } => {
+            Self::Add { host, cause, detail } | Self::Doubt { host, cause, detail } => {
                 let host = Some(host.clone()).filter(|name| !RosterEntry::stands_for_many(name));
                 let (reason, cause, detail) = (GapReason::Unverified, Some(*cause), detail.clone());
                 let gap = Gap { host, reason, cause, detail, parent_span: 0 };
@@ -78,8 +92,14 @@ impl Change {
                 let is_loss = |it| matches!(it, GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable);
                 // A host that is known to lack a part needs no doubt beside that.
                 if !gaps.iter().any(|other| *other == gap || is_its(other) && is_loss(other.broad_reason())) {
-                    gaps.retain(|other| !(is_its(other) && other.broad_cause() == cause));
-                    gaps.insert(gaps.partition_point(|other| *other < gap), gap);
+                    let replaced = gaps.extract_if(.., |other| is_its(other) && other.broad_cause() == cause);
+                    let mut spans = BTreeSet::from_iter(replaced.map(|other| other.parent_span));
+                    if spans.is_empty() || matches!(self, Self::Add { .. }) {
+                        spans = [0].into();
+                    }
+                    for gap in spans.into_iter().map(|parent_span| Gap { parent_span, ..gap.clone() }) {
+                        gaps.insert(gaps.partition_point(|other| *other < gap), gap);
+                    }
                 }
             }
             Self::Lift(host) => gaps.retain(|gap| gap.silent_bystander() != Some(*host)),
@@ -89,15 +109,28 @@ impl Change {
     /// Whether it can make the doubt of a seal with these [suspects](crate::open_calls::OpenCalls::suspects) near or remote.
     pub fn may_concern(&self, suspects: HostMask) -> bool {
         match self {
-            Self::Add { host, .. } if RosterEntry::stands_for_many(host) => suspects != HostMask::default(),
-            Self::Add { host, .. } => suspects.may_have(HostId::of(host)),
+            _ if self.doubts_many() => suspects != HostMask::default(),
+            Self::Add { host, .. } | Self::Doubt { host, .. } => suspects.may_have(HostId::of(host)),
             Self::Lift(host) => suspects.may_have(*host),
         }
     }
 
+    /// Whether it can change the doubt of a seal whatever that seal's suspects are. A gap can be near by its `parent_span` alone,
+    /// and one with no host is near for any open call.
+    pub fn may_concern_bystanders(&self, is_near: bool) -> bool {
+        if is_near { !matches!(self, Self::Doubt { .. }) } else { self.doubts_many() }
+    }
+
+    fn doubts_many(&self) -> bool {
+        matches!(self, Self::Add { host, .. } | Self::Doubt { host, .. } if RosterEntry::stands_for_many(host))
+    }
+
     /// The doubt that it adds.
     pub fn added(&self) -> Option<(HostId, Doubt)> {
-        if let Self::Add { host, cause, .. } = self { Some((HostId::of(host), *cause)) } else { None }
+        match self {
+            Self::Add { host, cause, .. } | Self::Doubt { host, cause, .. } => Some((HostId::of(host), *cause)),
+            Self::Lift(_) => None,
+        }
     }
 }
 

@@ -38,6 +38,9 @@ pub struct Evidence {
     pub watched_until_unix_us: u64,
     #[serde(with = "serde_bytes")]
     pub skeleton: Vec<u8>,
+    /// The gaps that decide its class, where [rulings](Self::take_ruling) have added others.
+    #[serde(skip)]
+    pub unruled_gaps: Option<Vec<Gap>>,
 }
 
 /// A block's entries without their spans.

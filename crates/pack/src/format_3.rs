@@ -74,6 +74,7 @@ impl From<Evidence> for crate::Evidence {
         };
         let Headline { service, operation, start_unix_ns, duration_ns, spans, hosts } = headline;
         Self {
+            unruled_gaps: None,
             gaps: gaps.into_iter().map(gap).collect(),
             triggers: triggers.into_iter().map(trigger).collect(),
             trigger_count: backtrail_model::TriggerCount::UNCOUNTED,

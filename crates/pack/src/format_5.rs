@@ -24,6 +24,15 @@ impl<H: Into<Headline>> From<Evidence<H>> for crate::Evidence {
         Evidence { gaps, triggers, headline, as_of_unix_us, watched_until_unix_us, skeleton }: Evidence<H>,
     ) -> Self {
         let (trigger_count, headline) = (TriggerCount::UNCOUNTED, headline.into());
-        Self { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton }
+        Self {
+            gaps,
+            triggers,
+            trigger_count,
+            headline,
+            as_of_unix_us,
+            watched_until_unix_us,
+            skeleton,
+            unruled_gaps: None,
+        }
     }
 }

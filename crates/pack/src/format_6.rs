@@ -57,6 +57,15 @@ impl From<Evidence> for crate::Evidence {
     fn from(old: Evidence) -> Self {
         let Evidence { gaps, triggers, trigger_count, as_of_unix_us, watched_until_unix_us, skeleton, .. } = old;
         let headline = old.headline.into();
-        Self { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton }
+        Self {
+            gaps,
+            triggers,
+            trigger_count,
+            headline,
+            as_of_unix_us,
+            watched_until_unix_us,
+            skeleton,
+            unruled_gaps: None,
+        }
     }
 }

@@ -33,6 +33,7 @@ mod origin;
 mod packer;
 pub mod probe;
 mod rows;
+mod ruled;
 mod section;
 mod span_set;
 mod spans;

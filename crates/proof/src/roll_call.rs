@@ -78,6 +78,14 @@ impl Answer {
         all.into_iter().filter_map(|(holds, doubt)| holds.then_some(doubt))
     }
 
+    /// Each reason why the host's "no" does not count for the time since then. It counts if there is none.
+    ///
+    /// The host may have served from `serving_by` on, so a first known pool that is no older may have followed a lost one.
+    pub fn doubts(&self, since: Since, serving_by: Instant) -> impl Iterator<Item = Doubt> + use<> {
+        let others = [(self.first_pool_at >= Some(serving_by), Doubt::Joined), (self.has_stock_sdk, Doubt::NoCounts)];
+        self.losses(since).chain(others.into_iter().filter_map(|(holds, doubt)| holds.then_some(doubt)))
+    }
+
     /// Whether it shows that no visit on the host issued the crumb. That visit may be of any age, so any loss from the
     /// crumb's own pool counts.
     fn disowns(&self, epoch_tag: u32, since: Since) -> bool {

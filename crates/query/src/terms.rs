@@ -11,7 +11,7 @@ use backtrail_model::{GroupHead, Source, SpanBuffer, SpanGroup, TraceId};
 use backtrail_pack::fact::{Intrinsic, Place, Scope, Subject, Value};
 use backtrail_pack::probe::{Probe, Prober};
 use backtrail_pack::term::{self, Term};
-use backtrail_pack::{Comparison, Content, Evidence, Outline};
+use backtrail_pack::{Comparison, Content, Evidence};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -190,11 +190,11 @@ impl Terms {
     }
 
     /// Whether the request, its cause or a gap is at the place, which may then have no span.
-    fn has_place_in(&self, Evidence { headline, triggers, gaps, .. }: &Evidence) -> bool {
+    fn has_place_in(&self, evidence @ Evidence { headline, gaps, .. }: &Evidence) -> bool {
         let is_at = |service: &str, operation: &str, host: &str| {
             self.wants_service(service) && is_wanted(&self.operation, operation) && is_wanted(&self.host, host)
         };
-        let cause = Outline::cause(headline, triggers, gaps).site;
+        let cause = evidence.cause().site;
         is_at(&headline.service, &headline.operation, "")
             || is_at(&cause.service, &cause.operation, &cause.host)
             || term::hosts_with_missing_work(gaps).any(|host| is_at("", "", host))

@@ -221,9 +221,14 @@ impl Fleet {
             || unix_ms.abs_diff(self.synced_unix_ms) >= 1000
     }
 
-    /// Whether the sync registers a pool that is not its host's present one.
+    /// Whether the sync registers a pool that is not its host's present one, or a host that has been removed.
     pub fn has_new_pool(&self, sync: &Sync) -> bool {
-        sync.registered.iter().any(|info| self.epoch_of(info) != Some(info.epoch))
+        sync.registered.iter().any(|info| self.epoch_of(info) != Some(info.epoch) || self.is_removed(info))
+    }
+
+    fn is_removed(&self, info: &HostInfo) -> bool {
+        let host = self.hosts.get(&HostId::of(&info.name));
+        host.is_some_and(|host| host.deregistered && !host.has_said_goodbye(&self.books))
     }
 
     fn epoch_of(&self, info: &HostInfo) -> Option<Epoch> {

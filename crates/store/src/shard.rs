@@ -158,7 +158,16 @@ pub fn prior<E>(
 pub fn evidence_of(seal: &Seal) -> Evidence {
     let Seal { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton, .. } =
         seal.clone();
-    Evidence { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton }
+    Evidence {
+        gaps,
+        triggers,
+        trigger_count,
+        headline,
+        as_of_unix_us,
+        watched_until_unix_us,
+        skeleton,
+        unruled_gaps: None,
+    }
 }
 
 /// What an heir needs of the seal that was committed at a position and a time, after the rulings on it.

@@ -59,12 +59,15 @@ pub struct LostEntries {
     pub found: Arc<[FoundEntry]>,
 }
 
-/// A pool that was reported lost, and has been heard since.
+/// A pool that was reported lost and has been heard since, or whose agent has stopped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundEntry {
     pub crumb: Crumb,
     /// The age of that sign of life.
     pub silent_ms: u32,
+    /// Its agent then stopped on purpose, and the sender has heard nothing since. So the sender is no witness of its later life.
+    #[serde(default, with = "Since::<13>")]
+    pub has_stopped: bool,
 }
 
 /// A pool's last checkpoint.

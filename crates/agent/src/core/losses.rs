@@ -33,6 +33,9 @@ const MOST_UNTIMED: usize = 4_096;
 /// Past this many listed requests, the oldest losses give up their lists.
 const MOST_LISTED: usize = 1 << 18;
 
+/// So many stranded traces are remembered, in about 10 MB.
+const MOST_STRANDED: usize = 1 << 15;
+
 /// A call that may have been in flight.
 #[derive(Clone, Copy, Debug)]
 struct Suspect {
@@ -78,6 +81,11 @@ pub struct Loss {
 impl Loss {
     fn is_late(&self, ms: u64) -> bool {
         ms > self.heard_ms + LAST_CALL_MS
+    }
+
+    /// Whether some coordinator has had a checkpoint from well after that time.
+    pub fn was_heard_after(&self, ms: u64) -> bool {
+        !self.is_blind && self.heard_ms > ms + LAST_CALL_MS
     }
 
     /// When the latest call came that the pool may have sent after it fell silent.
@@ -131,6 +139,10 @@ pub struct Losses {
     /// The confirmed losses, by the requests that they list and by what a trace's ID shows of its entry.
     listed: BTreeSet<(Fingerprint, PoolKey)>,
     by_epoch_tag: BTreeSet<(u32, PoolKey)>,
+    /// For a pool and a coordinator whose last word of it is that its agent stopped: when that coordinator last heard it.
+    pub stops: BTreeMap<(PoolKey, HostId), u64>,
+    /// The traces that have been stranded here, each with the hosts at which it was and the latest time of that.
+    stranded: BTreeMap<TraceId, (BTreeSet<Text>, u64)>,
     /// When they next need a look.
     pub due_ms: Option<u64>,
 }
@@ -147,13 +159,17 @@ impl Losses {
             by_pool: new_map(key),
             listed: BTreeSet::new(),
             by_epoch_tag: BTreeSet::new(),
+            stops: BTreeMap::new(),
+            stranded: BTreeMap::new(),
             due_ms: None,
         }
     }
 
-    pub fn report(&mut self, entry: &LostEntry, at_ms: u64, reporter: HostId, now_ms: u64) {
+    /// A host that `may_be_restarting` gets time to dial.
+    pub fn report(&mut self, entry: &LostEntry, at_ms: u64, reporter: HostId, may_be_restarting: bool, now_ms: u64) {
         // Old news comes to a host that was cut off, and the lost one may be just about to come back too.
-        let wait_ms = if u64::from(entry.silent_ms) > SETTLED_MS { REDIAL_MS } else { GATHERING_MS };
+        let is_old_news = u64::from(entry.silent_ms) > SETTLED_MS;
+        let wait_ms = if is_old_news || may_be_restarting { REDIAL_MS } else { GATHERING_MS };
         let report = Loss {
             name: entry.name.clone(),
             epoch_tag: entry.crumb.epoch_tag,
@@ -196,9 +212,25 @@ impl Losses {
         }
     }
 
-    pub fn note_found(&mut self, entry: &FoundEntry, at_ms: u64) {
-        let Some(loss) = self.by_pool.get_mut(&entry.crumb.into()) else { return };
-        loss.found_ms = loss.found_ms.max(at_ms.saturating_sub(entry.silent_ms.into()));
+    pub fn note_found(&mut self, entry: &FoundEntry, at_ms: u64, reporter: HostId) {
+        let (pool, heard_ms) = (entry.crumb.into(), at_ms.saturating_sub(entry.silent_ms.into()));
+        match entry.has_stopped {
+            true => self.stops.insert((pool, reporter), heard_ms),
+            false => self.stops.remove(&(pool, reporter)),
+        };
+        self.by_pool.get_mut(&pool).into_iter().for_each(|loss| loss.found_ms = loss.found_ms.max(heard_ms));
+    }
+
+    /// Returns whether the trace has been stranded before, and not at all of these hosts.
+    pub fn strand(&mut self, trace: TraceId, hosts: &BTreeSet<Text>, now_ms: u64) -> bool {
+        if self.stranded.len() >= MOST_STRANDED && !self.stranded.contains_key(&trace) {
+            return false;
+        }
+        let (known, at_ms) = self.stranded.entry(trace).or_default();
+        let is_further = !known.is_empty() && !hosts.is_subset(known);
+        known.extend(hosts.iter().cloned());
+        *at_ms = now_ms;
+        is_further
     }
 
     /// Lets records match a loss that most coordinators have reported.
@@ -219,6 +251,8 @@ impl Losses {
         let ends_ms = |loss: &Loss| (loss.heard_ms + REMEMBERED_MS).max(loss.reported_ms + REDIAL_MS + SETTLED_MS);
         let old = self.by_pool.iter().filter(|(_, loss)| ends_ms(loss) <= now_ms);
         Vec::from_iter(old.map(|(&pool, _)| pool)).into_iter().for_each(|pool| self.forget(pool));
+        self.stops.retain(|_, heard_ms| now_ms < *heard_ms + REMEMBERED_MS);
+        self.stranded.retain(|_, (_, at_ms)| now_ms < *at_ms + REMEMBERED_MS);
         while self.listed.len() > MOST_LISTED {
             let lists = self.by_pool.iter_mut().filter(|(_, loss)| loss.due_ms.is_none() && !loss.open.is_empty());
             let Some((&pool, oldest)) = lists.min_by_key(|(_, loss)| loss.heard_ms) else { break };

@@ -26,13 +26,13 @@ impl Agent {
         let (own, reporter, now_ms) = (self.crumb(), self.links[link].id, self.now.ms);
         // If this agent has restarted along with the coordinators, the silent host's may only be a little later.
         let ran_ms = at_ms.saturating_sub(self.links.started_ms);
-        let is_credible = |entry: &&LostEntry| !entry.is_blind() || ran_ms > u64::from(entry.silent_ms) + LAST_CALL_MS;
+        let may_be_restarting = |it: &LostEntry| it.is_blind() && ran_ms <= u64::from(it.silent_ms) + LAST_CALL_MS;
         // A host that died before this machine booted has sent it nothing.
         let may_have_called = |entry: &&LostEntry| entry.crumb != own && u64::from(entry.silent_ms) <= at_ms;
-        for entry in entries.iter().filter(may_have_called).filter(is_credible) {
-            self.losses.report(entry, at_ms.min(now_ms), reporter, now_ms);
+        for entry in entries.iter().filter(may_have_called) {
+            self.losses.report(entry, at_ms.min(now_ms), reporter, may_be_restarting(entry), now_ms);
         }
-        found.iter().for_each(|entry| self.losses.note_found(entry, at_ms.min(now_ms)));
+        found.iter().for_each(|entry| self.losses.note_found(entry, at_ms.min(now_ms), reporter));
         self.losses.review_by(now_ms + GATHERING_MS);
     }
 
@@ -82,20 +82,21 @@ impl Agent {
             if loss.due_ms.is_none_or(|due_ms| now_ms < due_ms) {
                 continue;
             }
-            // A coordinator that linked after the loss may never have heard the lost host.
+            // A coordinator may never have heard the lost agent if it linked after the loss, or last heard an earlier agent stop.
+            let has_missed_it = |link: &Link| {
+                let stop_ms = self.losses.stops.get(&(pool, link.id));
+                link.up_since_ms >= loss.heard_ms || stop_ms.is_some_and(|&ms| loss.was_heard_after(ms))
+            };
             let is_silent_witness =
-                |link: &Link| link.is_live() && link.up_since_ms < loss.heard_ms && !loss.reporters.contains(&link.id);
+                |link: &Link| link.is_live() && !has_missed_it(link) && !loss.reporters.contains(&link.id);
             let is_confirmed = loss.reporters.len() > self.links.iter().filter(|it| is_silent_witness(it)).count();
-            loss.due_ms = (!is_confirmed).then_some(now_ms + RECOUNT_MS);
-            if is_confirmed {
-                confirmed.insert(pool);
-                continue;
-            }
             // Nothing else may be expected of a dead coordinator, which would then have its vote for ever.
-            for link in self.links.iter_mut().filter(|link| is_silent_witness(link)) {
+            for link in self.links.iter_mut().filter(|link| !is_confirmed && is_silent_witness(link)) {
                 link.begin_expecting(now_ms);
                 link.unconfirmed = true;
             }
+            loss.due_ms = (!is_confirmed).then_some(now_ms + RECOUNT_MS);
+            confirmed.extend(is_confirmed.then_some(pool));
         }
         confirmed
     }
@@ -147,12 +148,14 @@ impl Agent {
     }
 
     /// A trace that is already flagged as an error needs no further trigger. A manual one ranks higher, but shows no failure.
+    /// Nor does one that was flagged for another host's silence, which may have ended.
     fn fire_for_lost_entry(&mut self, trace: TraceId, hosts: BTreeSet<Text>) {
         let hash = self.settings.key.hash(trace);
         let suffices = |it: &Pending| it.class == Class::Error || it.cause.rule == RULE;
         let is_pinned =
             self.pins.get(hash).is_some_and(|pin| pin.rank == Rank::Error || pin.pending.iter().any(suffices));
-        if is_pinned || matches!(self.ending(hash), Some(Ending::Stored(Class::Error))) {
+        let is_further_loss = self.losses.strand(trace, &hosts, self.now.ms);
+        if !is_further_loss && (is_pinned || matches!(self.ending(hash), Some(Ending::Stored(Class::Error)))) {
             return;
         }
         for silent_host in hosts {

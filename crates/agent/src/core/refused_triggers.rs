@@ -53,9 +53,9 @@ impl Agent {
         }
     }
 
-    /// For a trigger that never had a pin. Only its rule is kept, since the rest of its cause has not been redacted.
+    /// For a trigger that never had a pin. Only what decides its class is kept, since the rest of its cause has not been redacted.
     pub(super) fn keep_unpinned(&mut self, trace: TraceId, class: Class, unix_us: u64, cause: &Cause) {
-        let cause = Cause { rule: cause.rule.clone(), related_to: cause.related_to, ..Cause::default() };
+        let cause = cause.class_only();
         let (sequence, since_ms) = (self.totals.next_trigger, self.now.ms);
         self.totals.next_trigger += 1;
         let pending =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::VERDICT_KEY;
-use backtrail_model::{Source, TraceId, TriggerNote};
+use backtrail_model::{Source, TraceId};
 use backtrail_pack::Verdict;
 use bytes::Bytes;
 
@@ -58,9 +58,7 @@ fn marker(opened: &Opened, labels: &[u8]) -> Vec<u8> {
 impl Labelled {
     pub fn of(opened: &Opened) -> Self {
         let (evidence, outline, mut attributes) = (&opened.evidence, &opened.outline, Vec::new());
-        let rule = TriggerNote::main(&evidence.triggers, &evidence.gaps)
-            .map(|trigger| trigger.cause.rule.clone())
-            .unwrap_or_default();
+        let rule = evidence.main_trigger().map(|trigger| trigger.cause.rule.clone()).unwrap_or_default();
         let gaps = text_array(warnings(evidence, outline).into_iter().take(GAPS_SHOWN).map(|(_, line)| line));
         let text = |text: &'static str| (1, Value::Bytes(text.as_bytes()));
         let always = [

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use backtrail_archive::{Built, Card, Part, PartWriter, Sealed};
 use backtrail_model::version::Version;
 use backtrail_model::{Category, TraceId};
-use backtrail_pack::{Content, Outline};
+use backtrail_pack::{Content, Evidence, Outline};
 use backtrail_query::outline_hashes;
 
 use crate::reader::{Reader, blocking};
@@ -153,10 +153,10 @@ fn add_card(writer: &mut PartWriter, card: Card) {
 
 /// That of the trace's latest revision, whose seal has this content.
 fn class_after_rulings(seal: &Content, seals: &[Revision]) -> Option<Category> {
-    let evidence = seal.evidence.as_ref()?;
-    let mut gaps = evidence.gaps.clone();
-    seals.last()?.changes().for_each(|change| change.apply(&mut gaps));
-    Some(Category::of(&evidence.triggers, &gaps))
+    let Evidence { gaps, triggers, .. } = seal.evidence.as_ref()?;
+    let mut ruled = Evidence { gaps: gaps.clone(), triggers: triggers.clone(), ..Evidence::default() };
+    seals.last()?.changes().for_each(|change| ruled.take_ruling(change));
+    Some(ruled.class())
 }
 
 async fn finish(parts: Vec<(PartWriter, Vec<TraceId>)>) -> Result<Vec<(Built, Vec<TraceId>)>, Unavailable> {

@@ -17,7 +17,7 @@ impl Reader {
         for last in revisions.windows(2).rev().filter(|pair| pair[1].begins_sequel).map(|pair| &pair[0]) {
             let earlier = self.content(trace, last.seal).await?.evidence;
             let mut earlier = earlier.ok_or_else(|| Unavailable("a revision points at a chunk".into()))?;
-            last.changes().for_each(|change| change.apply(&mut earlier.gaps));
+            last.changes().for_each(|change| earlier.take_ruling(change));
             evidence = join(earlier, evidence);
         }
         Ok(evidence)
@@ -26,6 +26,8 @@ impl Reader {
 
 /// The sequel's coordinator knew nothing of the earlier stay. So it closes none of that stay's gaps, and the trace keeps its title.
 fn join(mut earlier: Evidence, sequel: Evidence) -> Evidence {
+    let is_ruled = earlier.unruled_gaps.is_some() || sequel.unruled_gaps.is_some();
+    earlier.unruled_gaps = is_ruled.then(|| [earlier.class_gaps(), sequel.class_gaps()].concat());
     let (headline, later) = (&mut earlier.headline, sequel.headline);
     if headline.spans == 0 {
         *headline = later;

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
-use backtrail_model::{Basis, Category};
-use backtrail_pack::{Evidence, Outline};
+use backtrail_model::Basis;
+use backtrail_pack::Evidence;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use serde_json::{Value, json};
@@ -94,11 +94,11 @@ async fn describe(
 ) -> (Tally, Result<Value, Failure>) {
     let trace = tally.newest.key.trace;
     let example = match async { reader.evidence(trace, seal?).await }.await {
-        Some(it) if Outline::of(&it.headline, &it.triggers, &it.gaps).kind == kind => Ok(it),
+        Some(it) if it.outline().kind == kind => Ok(it),
         // A whole read says why it failed, or gives the services their full names.
         _ => reader.find_seal(trace, tally.newest.revision as usize).await.map(|opened| opened.evidence),
     };
-    let is_wait = |it: &Evidence| Outline::cause(&it.headline, &it.triggers, &it.gaps).basis == Basis::Wait;
+    let is_wait = |it: &Evidence| it.cause().basis == Basis::Wait;
     let dependency = match example.as_ref().is_ok_and(is_wait) {
         true => {
             async {
@@ -109,9 +109,9 @@ async fn describe(
         false => None,
     };
     let described = example.map(|example| {
-        let cause = Outline::cause(&example.headline, &example.triggers, &example.gaps);
+        let cause = example.cause();
         json!({
-            "kind": format!("{kind:016x}"), "class": Category::of(&example.triggers, &example.gaps), "basis": cause.basis,
+            "kind": format!("{kind:016x}"), "class": example.class(), "basis": cause.basis,
             "service": cause.site.service, "operation": cause.site.operation, "error": cause.error,
             "timed_out": cause.is_timeout(), "approximate": example.headline.is_cause_approximate,
             "count": tally.count, "partial": tally.partial, "max_duration_ns": tally.max_duration_ns,

@@ -1,6 +1,7 @@
 //! Verdicts and doubts as rulings have left them. A row has its seal's own, and a ruling writes no row.
 //!
-//! Rulings turn `complete` into `unverified` and back, and a remote doubt into a near one and back. They never touch `partial`.
+//! Rulings turn `complete` into `unverified` and back, and a remote doubt into a near one and back. They never touch `partial`,
+//! a class or a kind.
 
 use backtrail_pack::{Outline, Verdict};
 
@@ -41,7 +42,7 @@ impl View {
         };
         match docket.case(row.trace, row.sealer, cohort, row.position) {
             Ok(case) if case.is_complete() => sure(&Outline { verdict: Verdict::Complete, ..*own }),
-            Ok(case) if bounds.doubt.is_some() && case.may_change_doubt(own.suspects) => Admitted::Perhaps,
+            Ok(case) if bounds.doubt.is_some() && case.may_change_doubt(own.suspects, own.is_near) => Admitted::Perhaps,
             Ok(_) => sure(&Outline { verdict: Verdict::Unverified, ..*own }),
             // If the rulings cannot be read, the trace's read says why.
             Err(_) => Admitted::Perhaps,

@@ -1,9 +1,12 @@
 //! The revisions that rulings make, as reads, polls and searches show them.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use backtrail_model::open_calls::{OpenCall, OpenCalls};
 use backtrail_model::ruling::{Change, Cohort, Decree, HostSum, Ruling};
-use backtrail_model::{Doubt, Gap, GapReason, HostId, Seal, TraceId};
+use backtrail_model::version::Version;
+use backtrail_model::{Cause, Doubt, Gap, GapReason, HostId, Seal, TraceId};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -23,7 +26,7 @@ pub fn decree(serial: u64, rulings: impl IntoIterator<Item = Ruling>) -> Decree 
 }
 
 fn added(batches: RangeInclusive<u64>, host: &str, cause: Doubt) -> Ruling {
-    let change = Change::Add { host: host.into(), cause, detail: "a detail".into() };
+    let change = Change::Doubt { host: host.into(), cause, detail: "a detail".into() };
     Ruling { sealer: SEALER, batches, silent: None, except: Vec::new(), change }
 }
 
@@ -128,4 +131,81 @@ async fn an_added_silence_ends_only_with_a_seal_that_has_heeded_it() {
     node.put(&[heeding]);
     assert_eq!(revisions(&node, 1).await, ["1", "1 a", "2 a", "3"]);
     assert_eq!(revisions(&node, 2).await.last().unwrap(), "1 a");
+}
+
+/// A trace that was kept because `entry` fell silent. `own` is its one gap, and its one open call leads to `callee`.
+fn undecided(trace: u64, own: Option<Gap>, callee: Option<&str>) -> Seal {
+    let mut seal = plain(trace, 0);
+    seal.triggers[0].cause = Cause { is_undecided: true, silent_host: "entry".into(), ..Cause::default() };
+    let hosts = Vec::from_iter(callee.map(|name| HostId::of(name).into()));
+    seal.headline.open_calls = OpenCalls(Some([OpenCall { span: 1, hosts, ..OpenCall::default() }].into()));
+    seal.gaps.extend(own);
+    filed(seal, trace, &[])
+}
+
+#[tokio::test]
+async fn a_search_by_class_or_doubt_agrees_with_a_read_after_any_ruling() {
+    let node = Node::start().await;
+    node.store.state().version = Version::NEWEST;
+    let doubt = |host, cause, span| Some(Gap { cause: Some(cause), ..gap(host, GapReason::Unverified, span) });
+    let owns = [
+        None,
+        doubt("entry", Doubt::Crashed, 1),
+        doubt("other", Doubt::Crashed, 1),
+        doubt("other", Doubt::Crashed, 0),
+        doubt("other", Doubt::Late, 1),
+    ];
+    let (mut trace, mut rulings) = (0, Vec::new());
+    for (own, callee) in owns.iter().flat_map(|own| [(own, None), (own, Some("other"))]) {
+        for host in ["entry", "other", backtrail_model::RosterEntry::OTHERS] {
+            for cause in [Doubt::Crashed, Doubt::Unreachable] {
+                trace += 1;
+                node.put(&[undecided(trace, own.clone(), callee)]);
+                rulings.push(added(trace..=trace, host, cause));
+            }
+        }
+    }
+    for callee in [None, Some("other")] {
+        trace += 1;
+        let mut seal = plain(trace, 0);
+        seal.headline.open_calls = undecided(trace, None, callee).headline.open_calls;
+        seal.gaps.extend(doubt("other", Doubt::Unreachable, 1));
+        node.put(&[filed(seal, trace, &["bystander"])]);
+        rulings.push(lift(trace, "other", &["other", "bystander"], &[]));
+    }
+    node.store.rule(&decree(1, rulings));
+    let mut reads = Vec::new();
+    for trace in 1..=trace {
+        let [first, last] = ["1", "latest"].map(|revision| format!("/api/v1/traces/{trace:x}?revision={revision}"));
+        let (first, last) = (node.ok(&first).await, node.ok(&last).await);
+        assert_eq!((&first["class"], &first["cause"]), (&last["class"], &last["cause"]), "{trace}");
+        let is_lifted = items(&last["gaps"]).count() < items(&first["gaps"]).count();
+        assert!(first["doubt"] != "near" || last["doubt"] == "near" || is_lifted, "{trace}");
+        reads.push(last);
+    }
+    for (key, value) in [("class", "undecided"), ("class", "cleared"), ("doubt", "near"), ("doubt", "remote")] {
+        let found = node.ok(&format!("/api/v1/traces?{key}={value}&limit=100")).await;
+        let ids = |traces: Vec<&Value>| BTreeSet::from_iter(traces.iter().map(|it| it["trace_id"].to_string()));
+        let read = ids(reads.iter().filter(|read| read[key] == value).collect());
+        assert!(!read.is_empty());
+        assert_eq!(ids(items(&found["traces"]).collect()), read, "{key}={value}");
+    }
+}
+
+#[tokio::test]
+async fn a_ruling_from_before_version_13_makes_the_revision_that_it_always_has() {
+    let node = Node::start().await;
+    node.store.state().version = Version::NEWEST;
+    let own = Gap { cause: Some(Doubt::Crashed), ..gap("other", GapReason::Unverified, 1) };
+    node.put(&[undecided(1, Some(own), None)]);
+    let former = |host| {
+        let ruling = lost(1..=1, host);
+        Ruling { change: ruling.change.in_version(Version(12)), ..ruling }
+    };
+    node.store.rule(&decree(1, [former("entry"), former("other")]));
+    node.store.rule(&decree(2, [lost(1..=1, "third")]));
+    for revision in [2, 3] {
+        let read = node.ok(&format!("/api/v1/traces/1?revision={revision}")).await;
+        assert_eq!((&read["class"], &read["doubt"]), (&json!("undecided"), &json!("remote")));
+    }
 }

@@ -64,6 +64,7 @@ impl Coordinator {
                         false => self.absences.remember(silent.hosts, [trace]),
                     }
                 }
+                Effect::Unconfirmed(ticket, footing) => _ = self.unconfirmed.footings.insert(ticket, footing),
                 Effect::Committed(batch, trace) => rounds.rulings.note_committed(batch, trace),
                 Effect::Roll(entrant) => {
                     let (assumed, actual) = (assumed.round, rounds.next_number());

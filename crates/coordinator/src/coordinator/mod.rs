@@ -11,6 +11,7 @@ mod report;
 mod rules;
 mod tick;
 mod turns;
+mod unconfirmed;
 mod unheard;
 
 use std::sync::Arc;
@@ -75,6 +76,7 @@ pub struct Coordinator {
     latecomers: crate::fleet::Latecomers,
     answers: Option<inquiries::AnswerSink>,
     to_store: Vec<StoreRequest>,
+    unconfirmed: unconfirmed::Unconfirmed,
     /// With the parts' figures as they were after their last turn.
     stats: Stats,
     refused_at: Instant,
@@ -117,6 +119,7 @@ impl Coordinator {
             unanswered: Vec::new(),
             report: Report::default(),
             to_store: Vec::new(),
+            unconfirmed: Default::default(),
             stats: Stats::default(),
             refused_at: LONG_AGO,
             ticked_at: Instant::START,
@@ -232,6 +235,7 @@ impl Coordinator {
             }
             StoreReply::Seal { attempt, result } => {
                 let unix_ms = self.common.store_clock.remote_us(self.common.now, self.common.now) / 1000;
+                self.unconfirmed.footings.remove(&attempt.ticket);
                 self.names.note_result(attempt.ticket, result, &mut self.merger, unix_ms);
                 let committing = &mut self.parts[part_of_ticket(attempt.ticket)].committing;
                 *committing = committing.saturating_sub(1);
@@ -280,14 +284,15 @@ impl Coordinator {
         store_step.0 = synced.clock_step;
         store_clock.note_pong(self.report.sent_at(), unix_ms, *now);
         if let Some((version, roster)) = roster {
+            fleet.note_lags(&roster, (*store_clock, *store_step), *now);
             self.links.close_removed(&roster, fleet, *now);
-            if fleet.roster_version == 0 {
-                self.entries.expect(&roster, fleet, *now);
-            }
+            self.entries.expect(&roster, fleet, (*store_clock, *store_step), *now);
             let (is_first, listed) = (fleet.roster_version == 0, fleet.newly_listed(&roster));
             fleet.load_roster(version, roster, *now);
             self.latecomers.note_listed(listed.into_iter().filter(|_| !is_first), fleet, *store_clock, *now);
         }
+        fleet.currency.note_sync(self.report.sent_at());
+        self.unconfirmed.has_news = true;
         self.latecomers.note_late(synced.late_stays, (live, succession), fleet, (*store_clock, *store_step), *now);
         self.newcomers.relieve_keepers(fleet);
         if self.newcomers.has_stranger(fleet) {
@@ -310,6 +315,7 @@ impl Coordinator {
     }
 
     pub fn poll_store(&mut self) -> std::vec::Drain<'_, StoreRequest> {
+        self.screen_seals();
         self.to_store.drain(..)
     }
 

@@ -9,11 +9,13 @@ use backtrail_model::{Epoch, HostId, Refusal, ThresholdsToSave, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{HostReport, Manual, ManualOutcome, SettledGoodbye, StoreRequest, Sync, Vitals};
 
-use crate::fleet::{Fleet, Host};
+use crate::fleet::{Fleet, Host, Rounds};
 use crate::time::{Instant, Micros, millis};
 use crate::trace::Common;
 
 const SYNC_EVERY: Micros = millis(200);
+/// While seals wait for a sync, each round of roll calls gets one, but no more often than this.
+const HASTENED_SYNC_EVERY: Micros = millis(25);
 /// A sync takes statuses until they list this many triggers, about 5 MB, and leaves the rest to the next.
 const MOST_LISTED: usize = 200_000;
 
@@ -43,6 +45,7 @@ pub(crate) struct Report {
     /// The store has no room for refusals, so statuses go without them and their hosts repeat them.
     pub holds_back_refusals: bool,
     is_in_flight: bool,
+    sent_at: Instant,
     next_at: Instant,
 }
 
@@ -85,7 +88,11 @@ impl Report {
 
     /// When the last sync was sent.
     pub(crate) fn sent_at(&self) -> Instant {
-        self.next_at - SYNC_EVERY
+        self.sent_at
+    }
+
+    pub(crate) fn hasten(&mut self, fleet: &Fleet) {
+        self.next_at = self.next_at.min(self.sent_at + Rounds::interval(fleet).max(HASTENED_SYNC_EVERY));
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -105,7 +112,7 @@ impl Report {
         if self.is_in_flight || common.now < self.next_at {
             return None;
         }
-        (self.is_in_flight, self.next_at) = (true, common.now + SYNC_EVERY);
+        (self.is_in_flight, self.sent_at, self.next_at) = (true, common.now, common.now + SYNC_EVERY);
         let unregistered = common.fleet.iter().map(|(_, host)| host).filter(|host| host.should_register());
         let fleet = &common.fleet;
         let is_due =

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_model::RefusalReason;
+use backtrail_model::ruling::Decree;
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 
@@ -52,6 +53,10 @@ impl Coordinator {
         self.take_turns_and_sweep();
         self.to_store.extend(std::iter::from_fn(|| self.commits.pop(self.clock.running(now))).map(StoreRequest::Seal));
         let unix_ms = self.common.store_clock.remote_us(now, now) / 1000;
+        self.screen_seals();
+        if self.unconfirmed.awaits_sync() {
+            self.report.hasten(&self.common.fleet);
+        }
         let sync = self.report.tick(&self.common, &self.tier, || self.merger.to_save(unix_ms));
         if let Some(StoreRequest::Sync(mut sync)) = sync {
             sync.stays = self.newcomers.tell(&self.common.fleet, self.common.store_clock, now);
@@ -111,7 +116,7 @@ impl Coordinator {
     }
 
     fn do_chores(&mut self) {
-        let Common { settings, fleet, rounds, store_clock, store_step, now, .. } = &mut self.common;
+        let Common { settings, fleet, rounds, store_clock, store_step, cluster_version, now, .. } = &mut self.common;
         fleet.date_founding(*now);
         self.entries.tick(fleet, *now);
         self.newcomers.review(fleet, *now);
@@ -123,7 +128,9 @@ impl Coordinator {
         // A latecomer's gap must be in the store before any other host's is lifted.
         rounds.rulings.holds_lifts = !self.newcomers.is_empty() || self.latecomers.is_asking();
         if let Some(mut decree) = rounds.rule(fleet, *store_clock, *now) {
-            Arc::make_mut(&mut decree).since_unix_us = store_step.least_reading_us(decree.since_unix_us);
+            let Decree { since_unix_us, rulings, .. } = Arc::make_mut(&mut decree);
+            *since_unix_us = store_step.least_reading_us(*since_unix_us);
+            rulings.iter_mut().for_each(|ruling| ruling.change = ruling.change.clone().in_version(*cluster_version));
             self.absences.note_decree(&decree);
             self.to_store.push(StoreRequest::Rule(decree));
         }

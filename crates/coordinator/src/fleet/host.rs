@@ -177,6 +177,8 @@ pub(crate) struct Host {
     /// The sequence number of the stored pool's last status, when the roster was read.
     pub(super) stored_sequence: u64,
     pub(super) down_since: Instant,
+    /// The start of a silence that was overdue while other hosts answered promptly. No later trouble here excuses that silence.
+    pub(super) own_silence: Option<Instant>,
     /// When this coordinator first knew of it.
     pub(super) admitted_at: Instant,
     /// When its present pool, in its present stay, first dialled this coordinator and was sent every watched round.
@@ -225,6 +227,11 @@ impl Host {
             Some(link) => link.pings.front().map(|&sent| sent.max(link.heard_at)),
             None => Some(self.down_since),
         }
+    }
+
+    /// Whether it is still in its [own silence](Self::own_silence).
+    pub(super) fn is_silent_by_itself(&self) -> bool {
+        self.own_silence.is_some() && self.own_silence == self.quiet_since()
     }
 
     /// Whether its answers keep coming, however late they are.
@@ -387,7 +394,7 @@ impl Host {
         (!self.lost_epochs.is_empty()).then(|| self.pool_made_by(now))
     }
 
-    fn pool_made_by(&self, now: Instant) -> Instant {
+    pub(super) fn pool_made_by(&self, now: Instant) -> Instant {
         let heard_at = self.pool_heard_at.filter(|&(epoch, _)| epoch == self.info.epoch).map_or(now, |(_, at)| at);
         self.clock.latest(self.pool_made_at_ms, now).instant().min(heard_at)
     }

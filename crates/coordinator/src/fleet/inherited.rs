@@ -444,7 +444,7 @@ impl Inherited {
 }
 
 /// The host's latest loss of each sort, with a time that it is no later than.
-pub(super) fn losses(host: &Host, now: Instant) -> impl Iterator<Item = (Lost, Instant)> + use<> {
+fn losses(host: &Host, now: Instant) -> impl Iterator<Item = (Lost, Instant)> + use<> {
     let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
     let dropped_at =
         farewell.and_then(|it| it.losses.dropped_at_ms).map(|at_ms| host.clock.latest(at_ms, now).instant());

@@ -7,20 +7,23 @@
 //! | --- | --- |
 //! | holds or has evicted its trace | A new verdict |
 //! | has lost records or a pool since the request can have begun | A gap for that loss |
+//! | has a pool that is younger than its stay | A gap for the pool that it had before |
+//! | has a stock SDK, and joined before the seal's search ended | The gap of such a host |
 //! | does not answer | Its gap, and a new verdict when it is back |
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use backtrail_model::{ClusterKey, Fingerprint, HostId, RosterEntry, Text, TraceId};
+use backtrail_model::{ClusterKey, Doubt, Fingerprint, HostId, RosterEntry, Text, TraceId};
+use backtrail_proof::{Answer, Since};
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
 use backtrail_wire::stays::{IN_TIME_MS, LateStay};
 use backtrail_wire::store::{StoreRequest, Succession, Watched};
 
-use super::inherited::{losses, watch_began_unix_ms};
+use super::inherited::watch_began_unix_ms;
 use super::{Fleet, Host, RemoteClock, StoreStep};
 use crate::rulings::{Batch, Loss, Lost, Rulings};
-use crate::time::{DEADLINE, DELIVERY, HORIZON, Instant, LONG_AGO, Micros, WATCH, millis};
+use crate::time::{DEADLINE, DELIVERY, HORIZON, Instant, Micros, WATCH, millis};
 
 const IN_TIME: Micros = millis(IN_TIME_MS);
 /// The commits that are read at once. In a storm that is half a million seals.
@@ -355,11 +358,28 @@ impl Latecomers {
         let held = Vec::from_iter(answer.hits.iter().filter_map(|&place| Some(asked.get(place as usize)?.trace)));
         rulings.note_held(&held);
         self.doubted.extend(held);
-        let forgot_at = answer.losses.forgot_at_ms.map_or(LONG_AGO, |at_ms| host.clock.latest(at_ms, now).instant());
-        for (lost, at) in losses(host, now).chain([(Lost::Forgotten, forgot_at)]) {
+        // A goodbye excuses a lost pool, but only one from before the stay: no watcher of these seals read a later one.
+        let (pool_lost_at, first_pool_at) = (host.crashed_at(now), Some(host.pool_made_by(now)));
+        let word = Answer { pool_lost_at, first_pool_at, ..host.answer(answer.losses, now) };
+        let mut doubted: BTreeMap<Doubt, Vec<&Seal>> = BTreeMap::new();
+        for seal in asked {
             // A trigger may come a horizon after its request began.
-            let is_hit = |seal: &&Seal| at >= debt.unknown.start.max(seal.watched.start - HORIZON - DEADLINE);
-            debt.doubt(asked.iter().copied().filter(is_hit), (lost, at), rulings, &mut self.doubted);
+            let since = debt.unknown.start.max(seal.watched.start - HORIZON - DEADLINE);
+            // No host's stock SDK is a gap for the work that begins during a watch.
+            let was_in_search = debt.unknown.start <= seal.watched.start + DELIVERY;
+            let doubts = word.doubts(Since::at(since), since.max(debt.unknown.start + IN_TIME));
+            for doubt in doubts.filter(|&doubt| doubt != Doubt::NoCounts || was_in_search) {
+                doubted.entry(doubt).or_default().push(seal);
+            }
+        }
+        for (doubt, seals) in doubted {
+            let lost = match doubt {
+                Doubt::NoCounts => Lost::Counts,
+                Doubt::Evicted if word.dropped_at > word.forgot_at => Lost::Dropped,
+                Doubt::Evicted => Lost::Forgotten,
+                _ => Lost::Pool,
+            };
+            debt.doubt(seals.into_iter(), (lost, host.pool_made_by(now)), rulings, &mut self.doubted);
         }
     }
 

@@ -9,9 +9,9 @@ use backtrail_wire::in_flight::{
 };
 use backtrail_wire::link::{HORIZON_MS, ToAgent};
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
-use super::{Fleet, Host};
+use super::{Fleet, Host, RemoteClock, StoreStep};
 use crate::ids::HostIndex;
 use crate::time::{Instant, Micros, NEVER, SILENCE, millis};
 
@@ -51,6 +51,10 @@ struct Tracked {
     name: Text,
     /// When the clock in its calls' numbers read zero.
     booted_at: Option<Instant>,
+    /// Its loss has been declared. It is kept while its link lasts, since further checkpoints on that carry only changes.
+    is_lost: bool,
+    /// Its agent has stopped on purpose, so its silence is no loss.
+    has_stopped: bool,
 }
 
 impl Tracked {
@@ -85,11 +89,15 @@ enum Standing {
     Retracted,
     /// The news that the pool has been heard again, for the hosts that were told of its loss.
     Found,
+    /// The news that its agent has stopped, and that this coordinator has heard no later one.
+    Stopped,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct EntryTracker {
     tracked: BTreeMap<Crumb, Tracked>,
+    /// The pools that have been heard or expected.
+    known: HashSet<Crumb>,
     /// The recent losses and retractions, oldest first, and how many there have ever been.
     losses: VecDeque<Loss>,
     declared: u64,
@@ -102,10 +110,12 @@ impl EntryTracker {
     /// `None` says that the agent is stopping on purpose.
     pub(crate) fn take(&mut self, host: &mut Host, checkpoint: Option<Checkpoint>, now: Instant) {
         let crumb = Crumb::new(host.id, host.info.epoch);
+        self.known.insert(crumb);
         let Some(Checkpoint { sent_at_ms, unlisted_ms, toggled, omitted_ms, has_consumers, has_true_numbers }) =
             checkpoint
         else {
-            self.tracked.remove(&crumb);
+            let sent_at = self.tracked.get(&crumb).map_or(now, |last| last.sent_at);
+            self.tracked.insert(crumb, Tracked { received_at: now, sent_at, has_stopped: true, ..Tracked::default() });
             return self.retract(crumb, now, now);
         };
         if host.link.as_ref().is_some_and(|link| link.losses_told == self.declared) {
@@ -116,7 +126,7 @@ impl EntryTracker {
         }
         let is_new = !self.tracked.contains_key(&crumb);
         // A checkpoint that a cut had held up shows no life since, so the next one retracts the loss again.
-        if self.tracked.get(&crumb).is_none_or(|last| last.received_at - last.sent_at > LONGEST_LULL) {
+        if self.tracked.get(&crumb).is_none_or(|last| last.is_lost || last.received_at - last.sent_at > LONGEST_LULL) {
             self.retract(crumb, host.clock.latest(sent_at_ms, now).instant(), now);
         }
         let tracked = self.tracked.entry(crumb).or_default();
@@ -132,6 +142,7 @@ impl EntryTracker {
                 tracked.open.insert(fingerprint, tracked.omitted_since);
             }
         }
+        (tracked.is_lost, tracked.has_stopped) = (false, false);
         tracked.has_consumers |= has_consumers;
         tracked.name.clone_from(&host.info.name);
         tracked.booted_at = has_true_numbers.then(|| tracked.sent_at - millis(sent_at_ms));
@@ -139,26 +150,50 @@ impl EntryTracker {
         tracked.omitted_since = earliest - millis(omitted_ms.max(unlisted_ms).into());
     }
 
-    /// Takes the first roster. A pool of it that is never heard may have been lost with its last checkpoint, which only an earlier
-    /// coordinator had. Its loss is then told [blind](LostEntry::is_blind).
-    pub(crate) fn expect(&mut self, roster: &[RosterEntry], fleet: &Fleet, now: Instant) {
-        let is_recent = |entry: &&RosterEntry| entry.departed_ms_ago < HORIZON_MS;
-        // Only a goodbye shows that a host's requests had ended. A removal does not.
-        for entry in roster.iter().filter(|entry| entry.means_to_stay && !entry.has_said_goodbye).filter(is_recent) {
-            let (id, epoch) = (HostId::of(&entry.info.name), entry.info.epoch);
-            if fleet.get(id).is_none_or(|host| host.linked_epoch != Some(epoch)) {
-                let omitted_since = now - millis(entry.departed_ms_ago) - OLDEST_LISTED;
-                let blind = Tracked { received_at: now, sent_at: now, unlisted_since: NEVER, ..Tracked::default() };
-                let name = entry.info.name.clone();
-                self.tracked.entry(Crumb::new(id, epoch)).or_insert(Tracked { omitted_since, name, ..blind });
+    /// Takes a roster. A pool of it that this coordinator never hears may have been lost with its last checkpoint, which only other
+    /// coordinators had. Its loss is then told [blind](LostEntry::is_blind), so every coordinator comes to tell every loss.
+    pub(crate) fn expect(
+        &mut self,
+        roster: &[RosterEntry],
+        fleet: &Fleet,
+        (clock, step): (RemoteClock, StoreStep),
+        now: Instant,
+    ) {
+        let mut listed = HashSet::default();
+        for entry in roster {
+            let id = HostId::of(&entry.info.name);
+            let date = |unix_ms| clock.earliest(step.earliest(unix_ms), now).instant();
+            let dated = entry.serving_pools.iter().map(|&(epoch, unix_ms)| (epoch, date(unix_ms)));
+            // A store of 0.8.0 dates no pool. Only a goodbye shows that a host's requests had ended, and a removal does not.
+            let may_serve = entry.means_to_stay && !entry.has_said_goodbye && entry.departed_ms_ago < HORIZON_MS;
+            let undated = may_serve.then(|| (entry.info.epoch, now - millis(entry.departed_ms_ago) - OLDEST_LISTED));
+            for (epoch, omitted_since) in dated.chain(undated) {
+                let crumb = Crumb::new(id, epoch);
+                listed.insert(crumb);
+                if self.known.insert(crumb) && fleet.get(id).is_none_or(|host| host.linked_epoch != Some(epoch)) {
+                    let name = entry.info.name.clone();
+                    let blind = Tracked { received_at: now, sent_at: now, unlisted_since: NEVER, ..Tracked::default() };
+                    self.tracked.insert(crumb, Tracked { omitted_since, name, ..blind });
+                }
+            }
+            if entry.has_said_goodbye {
+                let crumb = Crumb::new(id, entry.info.epoch);
+                self.tracked.extract_if(crumb..=crumb, |_, last| last.unlisted_since == NEVER).for_each(drop);
             }
         }
+        let is_of_fleet = |crumb: &Crumb| {
+            let host = fleet.get(crumb.host);
+            host.is_some_and(|host| host.info.epoch.tag() == crumb.epoch_tag || host.has_lost(crumb.epoch_tag))
+        };
+        self.known.retain(|crumb| listed.contains(crumb) || is_of_fleet(crumb));
     }
 
     fn retract(&mut self, crumb: Crumb, heard_at: Instant, now: Instant) {
         let is_stale =
             |loss: &Loss| loss.standing == Standing::Found && loss.declared_at - loss.heard_at > LONGEST_LULL;
-        let is_open = |loss: &&mut Loss| loss.crumb == crumb && (loss.standing == Standing::Lost || is_stale(loss));
+        let is_open = |loss: &&mut Loss| {
+            loss.crumb == crumb && (matches!(loss.standing, Standing::Lost | Standing::Stopped) || is_stale(loss))
+        };
         let Some(loss) = self.losses.iter_mut().find(is_open) else { return };
         loss.standing = Standing::Retracted;
         let (open, name) = Default::default();
@@ -186,28 +221,33 @@ impl EntryTracker {
             host.and_then(|host| host.link.as_ref()).map_or(at, |link| link.heard_at.max(at))
         };
         let is_long_ago = |at: Instant| now >= fleet.after_waits(at.max(self.receiving_since), WAITS);
-        let is_lost = |crumb: &Crumb, last: &mut Tracked| {
-            is_long_ago(last.received_at) && is_long_ago(heard_at(crumb, last.received_at))
+        let is_newly_lost = |(crumb, last): &(&Crumb, &mut Tracked)| {
+            !last.is_lost && is_long_ago(last.received_at) && is_long_ago(heard_at(crumb, last.received_at))
         };
         let recent = self.losses.iter().rev().take_while(|loss| now - loss.declared_at <= SHARED_FOR);
         let mut told: usize = recent.map(|loss| loss.open.len() / Fingerprint::BYTES).sum();
-        for (crumb, last) in self.tracked.extract_if(.., is_lost) {
+        for (&crumb, last) in self.tracked.iter_mut().filter(is_newly_lost) {
+            last.is_lost = true;
             let count = last.open.len().min((MOST_TOLD - told) / SHARE);
             let (open, omitted_since) = last.oldest(count);
             (told, self.declared) = (told + count, self.declared + 1);
             self.losses.push_back(Loss {
                 crumb,
                 declared_at: now,
-                heard_at: heard_at(&crumb, last.sent_at),
+                heard_at: if last.has_stopped { last.sent_at } else { heard_at(&crumb, last.sent_at) },
                 unlisted_since: last.unlisted_since,
                 omitted_since,
                 open,
                 has_consumers: last.has_consumers,
-                name: last.name,
+                name: last.name.clone(),
                 booted_at: last.booted_at,
-                standing: Standing::Lost,
+                standing: if last.has_stopped { Standing::Stopped } else { Standing::Lost },
             });
         }
+        let has_link = |crumb: &Crumb, generation| {
+            fleet.get(crumb.host).is_some_and(|host| host.link.is_some() && host.generation == generation)
+        };
+        self.tracked.retain(|crumb, last| !last.is_lost || has_link(crumb, last.generation));
     }
 
     /// Sends each link the losses that it has not had, once its host's clock is measured.
@@ -247,8 +287,11 @@ impl EntryTracker {
             }
         };
         let with = |standing| self.losses.iter().rev().take(count).filter(move |loss| loss.standing == standing);
-        let found =
-            with(Standing::Found).map(|loss| FoundEntry { crumb: loss.crumb, silent_ms: age_ms(loss.heard_at) });
+        let found = with(Standing::Found).chain(with(Standing::Stopped)).map(|loss| FoundEntry {
+            crumb: loss.crumb,
+            silent_ms: age_ms(loss.heard_at),
+            has_stopped: loss.standing == Standing::Stopped,
+        });
         LostEntries { at_ms: 0, entries: with(Standing::Lost).map(describe).collect(), found: found.collect() }
     }
 }

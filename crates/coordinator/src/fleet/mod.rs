@@ -4,6 +4,7 @@ mod absences;
 mod clock;
 mod closing;
 mod contacts;
+mod currency;
 mod history;
 mod host;
 mod inherited;
@@ -32,6 +33,7 @@ use foldhash::HashMap;
 
 pub(crate) use self::absences::{Absences, Revisit};
 pub(crate) use self::clock::RemoteClock;
+pub(crate) use self::currency::Footing;
 use self::host::Link;
 pub(crate) use self::host::{Departure, Host};
 pub(crate) use self::inherited::Inherited;
@@ -85,6 +87,7 @@ pub(crate) struct Fleet {
     has_changed: bool,
     /// Zero until the store's roster has been read. Before that no roll call proves anything.
     pub roster_version: u64,
+    pub currency: Cow<currency::Currency>,
     /// The end of this process's last stall or of its hosts' first time to dial, or when it read an old goodbye, until the
     /// roster has been read again. Hosts may have joined meanwhile.
     pub stalled_at: Option<Instant>,
@@ -347,7 +350,9 @@ impl Fleet {
     /// and again, so its silence shows nothing if this coordinator has been congested all the while. A storm has round trips enough for
     /// [`Self::is_silent`] to allow for that.
     pub(crate) fn may_only_be_late(&self, host: &Host, now: Instant) -> bool {
-        let Some(link) = host.link.as_ref().filter(|_| host.departure.is_none()) else { return false };
+        let Some(link) = host.link.as_ref().filter(|_| host.departure.is_none() && !host.is_silent_by_itself()) else {
+            return false;
+        };
         let may_be_held_up_here =
             host.quiet_since().is_some_and(|since| self.patience.is_congested_since(since + SILENCE));
         !self.is_silent(host, now) || now - link.heard_at < STALL || (may_be_held_up_here && !self.is_storm)
@@ -362,8 +367,11 @@ impl Fleet {
     /// The hosts that have a link and are within reach. Coordinators are weighed by it, so it leaves out the patience that
     /// congestion brings: that would keep dead hosts in one's count, and take the weight from the others.
     pub(crate) fn answering(&self, now: Instant) -> usize {
-        let is_late =
-            |host: &Host| host.quiet_since().is_some_and(|since| now >= self.after_waits(since, WAITS_OUT_OF_REACH));
+        let is_late = |host: &Host| {
+            let Some(since) = host.quiet_since() else { return false };
+            now >= self.after_waits(since, WAITS_OUT_OF_REACH)
+                || (host.is_silent_by_itself() && now >= since + WAITS_OUT_OF_REACH * SILENCE)
+        };
         self.iter().filter(|(_, host)| host.link.is_some() && !is_late(host)).count()
     }
 
@@ -403,6 +411,16 @@ impl Fleet {
             closed.fold((0, false), |(count, any), (_, host)| (count + 1, any || host.link.is_none()));
         if count > 1 && is_any_down && self.listening_since < since {
             self.listening_since = now + SILENCE;
+        }
+    }
+
+    fn note_own_silences(&mut self, now: Instant) {
+        let is_news = |host: &Host| {
+            let is_linked = host.link.is_some() && host.departure.is_none();
+            is_linked && !host.is_silent_by_itself() && !self.may_only_be_late(host, now)
+        };
+        for index in Vec::from_iter(self.iter().filter(|(_, host)| is_news(host)).map(|(index, _)| index)) {
+            self[index].own_silence = self[index].quiet_since();
         }
     }
 
@@ -452,6 +470,9 @@ impl Fleet {
         }
         if 2 * self.last_wait() <= former_last_wait {
             self.excuse_until(now);
+        }
+        if !is_cut_off {
+            self.note_own_silences(now);
         }
         self.outboxes.age_traffic();
         upper_quartile(&mut in_use)

@@ -182,7 +182,10 @@ impl Fleet {
         // and stands until another pool registers.
         let has_expired =
             if has_said_goodbye { is_replaced && !entry.departed } else { entry.departed && host.pongs_wanted > 0 };
-        let is_ours_newer = host.link.is_some() || (!host.is_registered && host.generation > 0 && !has_expired);
+        // A removal outranks every sign of life that came before it.
+        let is_removed = has_left && !entry.has_said_goodbye && host.down_since < now - millis(entry.departed_ms_ago);
+        let is_over = has_expired || (is_removed && !has_said_goodbye && !is_same_departure);
+        let is_ours_newer = host.link.is_some() || (!host.is_registered && host.generation > 0 && !is_over);
         // A link can outlast its pool, and then the store's epoch is the live one.
         let is_ours_lost = entry.lost_epochs.contains(&host.info.epoch);
         if is_ours_newer && !is_ours_lost {

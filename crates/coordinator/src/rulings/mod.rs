@@ -63,6 +63,8 @@ pub(crate) enum Lost {
     Goodbye,
     /// It is in the roster, and has not been heard since the watch.
     Contact,
+    /// Its stock SDK may hold a visit that its agent knows nothing of.
+    Counts,
 }
 
 /// Traces to judge again once all of these hosts are back.
@@ -202,6 +204,9 @@ impl Loss {
                     format_compact!("lost its pool{when}, which may have held spans that this trace lacks"),
                 )
             }
+            Lost::Counts => {
+                (Doubt::NoCounts, "has an SDK that keeps no counts, so it may hold spans that this trace lacks".into())
+            }
             Lost::Dropped => (Doubt::Evicted, "dropped records that may have been of this request".into()),
             Lost::Forgotten => (Doubt::Evicted, "lost records that may have been of this request".into()),
             Lost::Host => (
@@ -216,6 +221,6 @@ impl Loss {
                 "has not answered for the watch, so it may hold spans that this trace lacks".into(),
             ),
         };
-        Change::Add { host: self.host.clone(), cause, detail }
+        Change::Doubt { host: self.host.clone(), cause, detail }
     }
 }

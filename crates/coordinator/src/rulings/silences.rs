@@ -168,9 +168,7 @@ impl Heard {
     /// Whether the answer leaves the trace no doubt but [`Self::losses`].
     fn settles(&self, host: &Host, trace: TraceId, since: Since) -> bool {
         !self.held.contains(&trace)
-            && !self.answer.has_stock_sdk
             && !host.info.uncounted
-            && self.answer.first_pool_at < Some(since.lost)
-            && self.answer.losses(since).eq(self.answer.losses(Since::at(self.batch.asked_at)))
+            && self.answer.doubts(since, since.lost).eq(self.answer.losses(Since::at(self.batch.asked_at)))
     }
 }

@@ -1,7 +1,7 @@
 //! How a seal lets [rulings](crate::rulings) reach it, and how the next one takes them in.
 
 use backtrail_model::ruling::{Change, Cohort, HostSum};
-use backtrail_model::{Doubt, Gap, GapReason, HostId, TraceId};
+use backtrail_model::{Doubt, Gap, GapReason, HostId, Seal, TraceId};
 use backtrail_proof::{Search, Since};
 
 use super::collection::Collection;
@@ -17,7 +17,7 @@ pub(super) fn heed(search: &mut Search, ruled: &[Change]) {
     for change in ruled {
         match change {
             Change::Lift(host) => search.doubts.retain(|&doubt| doubt != (*host, Doubt::Unreachable)),
-            Change::Add { .. } => search.doubts.extend(change.added()),
+            Change::Add { .. } | Change::Doubt { .. } => search.doubts.extend(change.added()),
         }
     }
     search.doubts.sort_unstable();
@@ -40,7 +40,7 @@ impl Collection {
     pub(super) fn file(
         &self,
         searched: (Since, Instant),
-        gaps: &[Gap],
+        seal: &Seal,
         sealed: &mut Sealed,
         shared: &mut Shared,
     ) -> Option<Cohort> {
@@ -51,7 +51,7 @@ impl Collection {
             is_revisit: self.history.revisit.is_some(),
             has_host: &|id, index| self.walk.get(index).is_some() || self.evidence.facts.has_host(id),
         };
-        filer.file(searched, gaps, sealed, shared)
+        filer.file(searched, seal, sealed, shared)
     }
 }
 
@@ -61,11 +61,11 @@ impl Filer<'_> {
     pub(super) fn file(
         &self,
         (since, until): (Since, Instant),
-        gaps: &[Gap],
+        seal: &Seal,
         sealed: &mut Sealed,
         shared: &mut Shared,
     ) -> Option<Cohort> {
-        let common = shared.common();
+        let (common, gaps) = (shared.common(), &seal.gaps[..]);
         let ends_search = |number: &u64| common.rounds.get(*number).is_some_and(|round| round.asked_at == until);
         let unsearched = self.rolls.last.filter(|_| until <= LONG_AGO);
         let batch = [self.rolls.last, self.rolls.before].into_iter().flatten().find(ends_search).or(unsearched)?;
@@ -79,7 +79,9 @@ impl Filer<'_> {
         if !self.rolls.is_watched {
             return None;
         }
-        let Some(hosts) = self.liftable(batch, since, gaps, common) else {
+        // A host's return can clear the trace, and only a seal changes a class.
+        let may_be_cleared = seal.triggers.iter().any(|trigger| !trigger.cause.silent_host.is_empty());
+        let Some(hosts) = self.liftable(batch, since, gaps, common).filter(|_| !may_be_cleared) else {
             return Some(Cohort { batch, silent: HostSum::default(), lacks_nothing_else: gaps.is_empty() });
         };
         sealed.absent.retain(|absent| *absent != hosts);

@@ -175,8 +175,9 @@ impl Finished {
             has_host: &|id, _| streams.iter().any(|stream| stream.id == id),
         };
         let seal = spool.lent_to.as_mut().expect("a finished trace has its seal");
-        let cohort = filer.file((clearance.since, until), &seal.gaps, &mut clearance.sealed, shared);
+        let cohort = filer.file((clearance.since, until), seal, &mut clearance.sealed, shared);
         Arc::make_mut(seal).filing = Filing { cohort, heeded: 0 };
+        shared.await_confirmation(seal.attempt.ticket, self.rolls.footing(until, shared.common()));
         shared.output.to_store.push(StoreRequest::Seal(Arc::clone(seal)));
         history.written_as.get_or_insert(self.rank);
         (clearance.sealed.sent_at, self.stage) = (shared.now, Stage::Committing);

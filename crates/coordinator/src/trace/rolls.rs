@@ -9,7 +9,7 @@ use super::dates::Dates;
 use super::timer::{Alarm, Timer};
 use super::{Common, Effect, Shared};
 use crate::admission::HOLD_AFTER;
-use crate::fleet::{Entrant, Fleet, Host, Round, Rounds};
+use crate::fleet::{Entrant, Fleet, Footing, Host, Round, Rounds};
 use crate::notes::{Origin, REACH};
 use crate::time::{
     DEADLINE, DELIVERY, HORIZON, Instant, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, Micros, NEVER, SILENCE,
@@ -82,6 +82,11 @@ impl Rolls {
     /// The round that named the trace, if the one that was called at that time only closed it.
     pub(super) fn named_before<'a>(&self, asked_at: Instant, common: &'a Common) -> Option<&'a Round> {
         common.rounds.get(self.named?).filter(|named| self.last > self.named && named.asked_at < asked_at)
+    }
+
+    /// What a search rests on that has reached the round which was called at that time.
+    pub(super) fn footing(&self, tallied_at: Instant, common: &Common) -> Footing {
+        Footing { as_of: self.named_before(tallied_at, common).map_or(tallied_at, |named| named.asked_at), tallied_at }
     }
 
     /// Whether the round that named the trace at that time may have left out hosts with only older records than notes reach.
@@ -187,7 +192,7 @@ impl Collection {
         self.rolls.named.filter(|_| is_usable && self.rolls.is_watched != self.is_only_judged_again())
     }
 
-    fn stored_search_ends(&self) -> Instant {
+    pub(super) fn stored_search_ends(&self) -> Instant {
         self.base.as_ref().and_then(|base| Some(base.search.as_ref()?.until)).unwrap_or(LONG_AGO)
     }
 
@@ -225,9 +230,12 @@ impl Collection {
         let (Rolls { last, before, .. }, must_cover) = (self.rolls, self.must_cover());
         // Another coordinator's revision may have overtaken a roll call, whose answers then clear none of its doubts.
         let named_at = |round: &Round| self.rolls.named_before(round.asked_at, common).unwrap_or(round).asked_at;
-        let is_deep = |round: &&Round| !self.rolls.is_too_shallow(named_at(round), common);
+        let is_sound = |round: &&Round| {
+            !self.rolls.is_too_shallow(named_at(round), common)
+                && !common.fleet.currency.refutes(self.rolls.footing(round.asked_at, common))
+        };
         let settled = |number: Option<u64>| {
-            let round = common.rounds.get(number?).filter(is_deep);
+            let round = common.rounds.get(number?).filter(is_sound);
             round.filter(|round| round.is_settled && named_at(round) >= self.stored_search_ends())
         };
         let mut tally = settled(last).or(settled(before)).and_then(|round| round.tally.as_deref());
@@ -245,7 +253,7 @@ impl Collection {
         let has_had_time =
             |round: &&Round| common.now >= deadline && common.now >= round_answered_by(round, deadline, common);
         let is_own_fault = |round: &Round| round.is_held_up_here(&common.fleet, common.now);
-        match pending.filter(is_deep).filter(|round| is_stale && !is_own_fault(round) && has_had_time(round)) {
+        match pending.filter(is_sound).filter(|round| is_stale && !is_own_fault(round) && has_had_time(round)) {
             Some(round) => Roll { tally: round.tally.as_deref(), is_pending: false },
             None => Roll { tally, is_pending: pending.is_some() || last == Some(common.rounds.next_number()) },
         }

@@ -15,7 +15,7 @@ use super::skeleton::Head;
 use super::timer::{Alarm, Timer};
 use super::verdict::Judged;
 use super::{Common, Effect, Next, Shared};
-use crate::fleet::{Fleet, Host, Revisit};
+use crate::fleet::{Fleet, Footing, Host, Revisit};
 use crate::routes::Sighting;
 use crate::rulings::Concerned;
 use crate::time::{DEADLINE, HORIZON, Instant, LONG_AGO, SILENCE, WATCH_EXTRA};
@@ -51,8 +51,8 @@ fn is_news(gaps: &[Gap], stored: &[Gap]) -> bool {
         [GapReason::Unreachable, GapReason::Running, GapReason::Unverified].map(count)
     };
     let is_new_loss = |gap: &Gap| {
-        gap.broad_reason() == GapReason::Evicted
-            && !stored.iter().any(|old| (old.broad_reason(), &old.host) == (GapReason::Evicted, &gap.host))
+        matches!(gap.broad_reason(), GapReason::Evicted | GapReason::Crashed)
+            && !stored.iter().any(|old| (old.broad_reason(), &old.host) == (gap.broad_reason(), &gap.host))
     };
     let awaited: HashSet<_> = gaps.iter().filter(|gap| gap.awaits_host()).map(|gap| &gap.host).collect();
     // One host may be back just as another has fallen silent.
@@ -249,13 +249,25 @@ impl Collection {
     pub(super) fn as_of(&self, verdict: &Verdict, common: &Common) -> Instant {
         let searched_until = verdict.search.as_ref().map(|search| search.until).filter(|&until| until > LONG_AGO);
         let named = searched_until.and_then(|until| self.rolls.named_before(until, common));
-        named.map(|round| round.asked_at).or(searched_until).unwrap_or(common.now)
+        let searched_at = named.map(|round| round.asked_at).or(searched_until);
+        searched_at.map_or(common.now, |at| at.min(self.hurried_as_of(common).unwrap_or(at)))
+    }
+
+    /// A first revision that has no time left to wait for a sync holds as of the last one, if that is recent.
+    fn hurried_as_of(&self, Common { fleet, now, .. }: &Common) -> Option<Instant> {
+        let is_due = self.phase.last_call().is_some() && *now >= self.dates.fired_at + DEADLINE - SILENCE / 2;
+        fleet.currency.synced_since(*now - SILENCE).filter(|_| is_due && self.base.is_none())
     }
 
     /// Sends the seal that has been made to the store. One with a new verdict is given how far its search reached.
     pub(super) fn commit(&mut self, mut sealed: Sealed, searched: Option<(Since, Instant)>, shared: &mut Shared) {
         let mut seal = self.spool.lent_to.take().expect("the seal has been made");
-        let cohort = searched.and_then(|searched| self.file(searched, &seal.gaps, &mut sealed, shared));
+        let cohort = searched.and_then(|searched| self.file(searched, &seal, &mut sealed, shared));
+        if let Some((_, until)) = searched.filter(|&(_, until)| until > self.stored_search_ends()) {
+            let footing = self.rolls.footing(until, shared.common());
+            let as_of = footing.as_of.min(self.hurried_as_of(shared.common()).unwrap_or(footing.as_of));
+            shared.await_confirmation(self.attempt.ticket, Footing { as_of, ..footing });
+        }
         Arc::make_mut(&mut seal).filing = Filing { cohort, heeded: self.base.as_ref().map_or(0, |base| base.heeded) };
         self.history.written_as.get_or_insert(self.triggers.rank());
         self.walk.take_received();

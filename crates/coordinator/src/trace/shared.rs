@@ -8,7 +8,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{ManualOutcome, StoreRequest};
 
 use crate::admission::RENEW_HOLDS_EVERY;
-use crate::fleet::{Entrant, Fleet, RemoteClock, Revisit, Rounds};
+use crate::fleet::{Entrant, Fleet, Footing, RemoteClock, Revisit, Rounds};
 use crate::ids::HostIndex;
 use crate::notes::Origin;
 use crate::routes::Routes;
@@ -47,6 +47,8 @@ pub(crate) enum Effect {
     Absent(Box<[HostId]>, TraceId),
     /// The same, where a ruling may settle it.
     Silent(Silent),
+    /// The seal with this ticket may leave only once a sync has shown that its tally lacked no host.
+    Unconfirmed(backtrail_model::Ticket, Footing),
     /// A seal of this batch has been committed.
     Committed(u64, TraceId),
     /// A later revision has been stored, and shows no visit as running.
@@ -104,6 +106,13 @@ impl<'a> Shared<'a> {
 
     pub(crate) fn defer(&mut self, effect: Effect) {
         self.output.effects.push(effect);
+    }
+
+    /// Keeps a seal from the store until a sync shows that its tally lacked no host.
+    pub(crate) fn await_confirmation(&mut self, ticket: backtrail_model::Ticket, footing: Footing) {
+        if !self.fleet.currency.has_reached(footing) || self.fleet.currency.refutes(footing) {
+            self.defer(Effect::Unconfirmed(ticket, footing));
+        }
     }
 
     /// Pins a trace by its fingerprint, on every host that may have it. Returns when to do that again: soon at first, for the visits of a

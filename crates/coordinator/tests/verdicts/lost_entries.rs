@@ -1,8 +1,9 @@
 //! Hosts are told of a pool whose checkpoints have stopped.
 
-use backtrail_model::{Class, Crumb, Fingerprint, HostId};
+use backtrail_model::{Class, Crumb, Fingerprint, HostId, HostStatus};
 use backtrail_wire::in_flight::{Checkpoint, MOST_OPEN};
 use backtrail_wire::link::ToCoordinator;
+use backtrail_wire::store::Sync;
 
 use crate::rig::Rig;
 
@@ -226,4 +227,89 @@ fn a_pool_whose_first_checkpoint_after_a_cut_is_old_is_found_again_by_its_next()
     rig.send(0, ToCoordinator::Checkpoint(Some(held_up)));
     run_with(&mut rig, &[0, 1], 2_000);
     assert!(rig.hosts[1].lost_entries.last().unwrap().found.iter().any(|found| found.silent_ms < 1_000));
+}
+
+#[test]
+fn a_pool_that_stalls_and_is_heard_again_on_its_link_keeps_its_list() {
+    let mut rig = Rig::new(2);
+    checkpoint(&mut rig, 0, &[7, 8]);
+    rig.hosts[0].is_paused = true;
+    run_with(&mut rig, &[1], 6_000);
+    checkpoint(&mut rig, 0, &[8, 9]);
+    run_with(&mut rig, &[0, 1], 5_000);
+    run_with(&mut rig, &[1], 6_000);
+    assert_eq!(told(&rig, 1), [crumb(&rig, 0); 2]);
+    let open = Fingerprint::read_all(&rig.hosts[1].lost_entries.last().unwrap().entries[0].open);
+    assert_eq!(std::collections::BTreeSet::from_iter(open), [7, 9].map(Fingerprint).into());
+}
+
+/// Three hosts that have reported to the store's own logic. Host 0 has said whether it means to stay.
+fn reported_fleet(means_to_stay: bool) -> Rig {
+    let mut rig = Rig::new(3);
+    rig.real_fleet = Some(Default::default());
+    rig.replace_coordinator();
+    run_with(&mut rig, &[0, 1, 2], 100_000);
+    for (host, means_to_stay) in [(0, means_to_stay), (1, true), (2, true)] {
+        let status = Box::new(HostStatus { sequence: 1, means_to_stay, ..HostStatus::default() });
+        rig.send(host, ToCoordinator::Status { status, open: Default::default(), made_at_ms: rig.now_ms });
+    }
+    run_with(&mut rig, &[0, 1, 2], 500);
+    rig
+}
+
+#[test]
+fn a_pool_that_dies_early_in_an_outage_of_the_coordinators_is_dated_by_its_last_report() {
+    let mut rig = reported_fleet(true);
+    let lost_ms = rig.now_ms;
+    rig.kill(0);
+    rig.now_ms += 50_000;
+    rig.replace_coordinator();
+    run_with(&mut rig, &[1, 2], 10_000);
+    assert_eq!(told(&rig, 1), [crumb(&rig, 0)]);
+    let report = &rig.hosts[1].lost_entries[0];
+    let omitted_since_ms = report.at_ms - u64::from(report.entries[0].omitted_ms);
+    assert!((lost_ms - 33_000..lost_ms - 30_000).contains(&omitted_since_ms), "{omitted_since_ms} for {lost_ms}");
+}
+
+#[test]
+fn a_coordinator_whose_first_roster_has_a_hosts_next_pool_reports_the_lost_one() {
+    // The requests from before a stop are not lost, but the agent may have started again unheard.
+    for (means_to_stay, back_ms) in [(true, 31_000), (false, 0)] {
+        let mut rig = reported_fleet(means_to_stay);
+        let (lost, reported_ms) = (crumb(&rig, 0), rig.now_ms);
+        rig.is_store_down = true;
+        rig.lose_pool(0);
+        rig.replace_coordinator();
+        let (fleet, registered) = (&mut rig.real_fleet.as_mut().unwrap().0, vec![rig.hosts[0].info.clone()]);
+        fleet.sync(&Sync { registered, ..Sync::default() }, rig.now_ms);
+        rig.is_store_down = false;
+        run_with(&mut rig, &[0, 1, 2], 10_000);
+        assert_eq!(told(&rig, 1), [lost]);
+        let report = &rig.hosts[1].lost_entries[0];
+        let omitted_since_ms = report.at_ms - u64::from(report.entries[0].omitted_ms);
+        assert!(omitted_since_ms.abs_diff(reported_ms - back_ms) < 2_500, "{omitted_since_ms} for {reported_ms}");
+    }
+}
+
+#[test]
+fn a_pool_that_only_other_coordinators_have_heard_is_reported_too() {
+    let mut rig = reported_fleet(true);
+    let info = backtrail_model::HostInfo { name: "host-9".into(), ..rig.hosts[0].info.clone() };
+    let lost = Crumb::new(HostId::of(&info.name), info.epoch);
+    rig.real_fleet.as_mut().unwrap().0.sync(&Sync { registered: vec![info], ..Sync::default() }, rig.now_ms);
+    run_with(&mut rig, &[0, 1, 2], 10_000);
+    assert_eq!(told(&rig, 1), [lost]);
+}
+
+#[test]
+fn hosts_are_told_of_an_agent_that_stays_stopped_and_of_its_return() {
+    let mut rig = Rig::new(2);
+    run_with(&mut rig, &[0, 1], 1_000);
+    rig.send(0, ToCoordinator::Checkpoint(None));
+    rig.kill(0);
+    run_with(&mut rig, &[1], 6_000);
+    rig.start(0);
+    run_with(&mut rig, &[0, 1], 1_000);
+    let found = rig.hosts[1].lost_entries.iter().flat_map(|news| news.found.iter().map(|it| it.has_stopped));
+    assert_eq!((Vec::from_iter(found), told(&rig, 1)), (vec![true, false], vec![]));
 }

@@ -1,6 +1,6 @@
 //! Hosts that stay silent: what they cost other traces, and what is said of them.
 
-use backtrail_model::{Class, HostInfo, RosterEntry};
+use backtrail_model::{Class, Doubt, HostInfo, RosterEntry};
 use backtrail_wire::store::StoreReply;
 
 use crate::rig::{Rig, TRACE, Via};
@@ -258,4 +258,37 @@ fn a_manual_trigger_whose_hosts_are_all_silent_is_stored_once_one_is_back() {
     rig.start(1);
     rig.run(2000);
     assert_eq!(rig.verdicts(), ["1 spans"]);
+}
+
+#[test]
+fn a_host_that_has_long_been_silent_is_not_late_after_the_coordinators_own_trouble() {
+    for (cut_at_ms, is_cut) in [4_000, 5_000, 5_300, 5_600].into_iter().flat_map(|ms| [(ms, true), (ms, false)]) {
+        let mut rig = Rig::on_defaults(4);
+        rig.hosts[3].is_paused = true;
+        rig.pair(Via::Proxy);
+        assert_eq!(rig.collect(0, 12_000), ["2 spans, host-3 unverified"]);
+        rig.begin_trace(1_u128.into());
+        rig.pair(Via::Proxy);
+        rig.collect(0, cut_at_ms);
+        match is_cut {
+            true => rig.hosts.iter_mut().for_each(|host| host.stalled_until_ms = rig.now_ms + 1_200),
+            false => rig.now_ms += 1_200,
+        }
+        rig.run(5_000);
+        let gaps = &rig.revisions[0].1.gaps;
+        assert!(gaps.iter().all(|gap| gap.host.is_none() || gap.cause == Some(Doubt::Unreachable)), "{gaps:?}");
+    }
+}
+
+#[test]
+fn a_running_visit_that_is_lost_with_its_pool_is_news_though_another_running_host_is_silent() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.call(entry, 1, Via::Direct);
+    assert_eq!(rig.collect(0, 80_000), ["2 spans, host-0 running, host-1 running"]);
+    rig.kill(0);
+    rig.run(5_000);
+    rig.lose_pool(1);
+    rig.run(15_000);
+    assert_eq!(rig.verdicts().last().unwrap(), "2 spans, host-0 unreachable, host-1 crashed");
 }

@@ -1,5 +1,7 @@
 //! A host serves from the start of its stay, which the store may learn of much later. These tests use the store's own logic.
 
+use std::time::Duration;
+
 use backtrail_model::{ClusterKey, Epoch, HostId, HostInfo, HostStatus};
 use backtrail_wire::link::{Losses, ToCoordinator};
 use backtrail_wire::stays::ToldStay;
@@ -297,6 +299,115 @@ fn a_coordinator_that_was_cut_off_answers_for_the_hosts_that_joined_meanwhile() 
     rig.is_store_down = false;
     run(&mut rig, 10);
     assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-4 unverified"]);
+}
+
+/// The store hears from a coordinator that is on its side of a cut.
+fn sync_elsewhere(rig: &mut Rig, registered: Vec<HostInfo>) {
+    rig.real_fleet.as_mut().unwrap().0.sync(&Sync { registered, ..Sync::default() }, rig.now_ms);
+}
+
+#[test]
+fn a_seal_that_was_made_in_a_cut_is_not_stored_without_a_host_that_the_store_had_listed() {
+    for (export_delay_s, cut_s, dials) in [(0, 2, false), (0, 12, true), (6, 12, false), (6, 12, true), (6, 300, true)]
+    {
+        let mut rig = Rig::with_export_delay(4, Duration::from_secs(export_delay_s));
+        rig.real_fleet = Some(Default::default());
+        rig.replace_coordinator();
+        rig.run(20_000);
+        rig.is_store_down = true;
+        rig.run(1000);
+        let newcomer = add_host(&mut rig);
+        let info = rig.hosts[newcomer].info.clone();
+        sync_elsewhere(&mut rig, vec![info]);
+        rig.run(1000);
+        let (entry, trail) = rig.pair(Via::Proxy);
+        rig.visit(newcomer, entry, &trail);
+        rig.collect(0, cut_s * 1000);
+        rig.is_store_down = false;
+        dials.then(|| rig.start(newcomer));
+        run(&mut rig, 10);
+        let expected = if dials { "3 spans" } else { "2 spans, host-4 unverified" };
+        assert_eq!(rig.verdicts()[0], expected, "{export_delay_s} s of delay, and a cut of {cut_s} s");
+    }
+}
+
+#[test]
+fn a_seal_that_was_made_in_an_outage_is_stored_as_it_is_if_hosts_joined_only_after_it() {
+    let mut rig = fleet();
+    rig.is_store_down = true;
+    rig.run(1000);
+    rig.pair(Via::Proxy);
+    rig.collect(0, 100_000);
+    rig.hosts[3].forgot_ms = Some(rig.now_ms - 60_000);
+    let newcomer = add_host(&mut rig);
+    rig.start(newcomer);
+    rig.run(1000);
+    rig.is_store_down = false;
+    run(&mut rig, 5);
+    assert_eq!((&*rig.verdicts()[0], rig.core.stats().conflicts), ("2 spans", 0));
+}
+
+/// A host joins a zone that is cut off, and changes in some way before the cut ends. Returns the last verdict on a trace of that time.
+fn after_a_latecomers_no(change: impl FnOnce(&mut Host, u64)) -> String {
+    let mut rig = fleet();
+    let newcomer = add_host(&mut rig);
+    run(&mut rig, 1);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 300), ["2 spans"]);
+    run(&mut rig, 5);
+    let (changed_ms, began_ms) = (rig.now_ms, rig.hosts[newcomer].pool_born_ms);
+    run(&mut rig, 80);
+    change(&mut rig.hosts[newcomer], changed_ms);
+    let pool_born_ms = std::mem::replace(&mut rig.hosts[newcomer].pool_born_ms, began_ms);
+    heal(&mut rig, newcomer, true);
+    rig.hosts[newcomer].pool_born_ms = pool_born_ms;
+    rig.start(newcomer);
+    run(&mut rig, 20);
+    rig.verdicts().pop().unwrap()
+}
+
+#[test]
+fn a_latecomers_no_counts_if_its_pool_is_as_old_as_its_stay() {
+    assert_eq!(after_a_latecomers_no(|_, _| ()), "2 spans");
+}
+
+#[test]
+fn a_latecomer_whose_pool_is_younger_than_its_stay_cannot_say_no() {
+    assert_eq!(after_a_latecomers_no(|host, now_ms| host.pool_born_ms = now_ms), "2 spans, host-4 unverified");
+}
+
+#[test]
+fn a_latecomer_with_a_stock_sdk_cannot_say_no() {
+    assert_eq!(after_a_latecomers_no(|host, _| host.info.uncounted = true), "2 spans, host-4 unverified");
+}
+
+#[test]
+fn a_host_that_was_removed_while_a_coordinator_was_cut_off_stays_removed() {
+    for (is_heard_after_removal, verdict) in [(false, "2 spans"), (true, "2 spans, host-4 unverified")] {
+        let mut rig = fleet();
+        rig.is_store_down = true;
+        rig.run(1000);
+        let newcomer = add_host(&mut rig);
+        let info = rig.hosts[newcomer].info.clone();
+        rig.start(newcomer);
+        sync_elsewhere(&mut rig, vec![info.clone()]);
+        let pass = |rig: &mut Rig| {
+            for _ in 0..10 {
+                run(rig, 1);
+                sync_elsewhere(rig, Vec::new());
+            }
+        };
+        pass(&mut rig);
+        (!is_heard_after_removal).then(|| rig.kill(newcomer));
+        pass(&mut rig);
+        rig.real_fleet.as_mut().unwrap().0.remove_host(HostId::of(&info.name), rig.now_ms);
+        pass(&mut rig);
+        is_heard_after_removal.then(|| rig.kill(newcomer));
+        rig.is_store_down = false;
+        run(&mut rig, 5);
+        rig.pair(Via::Proxy);
+        assert_eq!(rig.collect(0, 7100), [verdict]);
+    }
 }
 
 #[test]

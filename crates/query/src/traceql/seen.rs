@@ -3,16 +3,15 @@
 use std::cell::OnceCell;
 
 use backtrail_model::TraceId;
+use backtrail_pack::Evidence;
 use backtrail_pack::fact::{self, Intrinsic, Place, Subject, Value};
 use backtrail_pack::probe::Probe;
-use backtrail_pack::{Evidence, Outline};
 
 use super::{Marks, Program, Spans};
 
 /// The facts that all of a trace's spans share.
 pub(super) fn of_trace(trace: TraceId, evidence: &Evidence, each: &mut impl FnMut(Subject<'_>, Value<'_>)) {
-    let Evidence { headline, triggers, gaps, .. } = evidence;
-    let outline = Outline::of(headline, triggers, gaps);
+    let (headline, outline) = (&evidence.headline, evidence.outline());
     fact::of_id(Intrinsic::TraceId, &trace.0, each);
     each(Intrinsic::TraceDuration.into(), Value::nanoseconds(outline.duration_ns));
     each(Intrinsic::RootName.into(), Value::Text(headline.operation.as_bytes()));

@@ -32,14 +32,15 @@ pub struct Dispatcher {
 }
 
 impl Dispatcher {
-    /// Drops each registration that would replace a pool which its coordinator may not have known of. Epochs have no
-    /// order, so a delayed one could otherwise mark the live pool as lost. The coordinator gets the roster, and repeats
-    /// the registration if its pool still answers.
+    /// Drops each registration that would replace a pool, or undo a removal, which its coordinator may not have known of.
+    /// A delayed one could otherwise mark the live pool as lost, or bring back a dead host. The coordinator gets the roster,
+    /// and repeats the registration if its pool still answers.
     ///
     /// No other new pool may reach `fleet` between this call and the sync.
     pub fn screen(&mut self, fleet: &Fleet, sync: &mut Sync) {
         sync.registered.retain(|info| {
-            let Some(present) = fleet.epoch_of(info).filter(|&present| present != info.epoch) else { return true };
+            let is_contested = |&present: &Epoch| present != info.epoch || fleet.is_removed(info);
+            let Some(present) = fleet.epoch_of(info).filter(is_contested) else { return true };
             let id = HostId::of(&info.name);
             // The version is fixed at the first try, so that changes to other hosts cannot hold this one back for ever.
             let known = self.contested.remove(&id).filter(|&(epoch, _)| epoch == present);

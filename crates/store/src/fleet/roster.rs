@@ -1,6 +1,8 @@
 //! The roster as coordinators get it.
 
-use backtrail_model::{HostInfo, RosterEntry};
+use backtrail_model::{Epoch, HostId, HostInfo, HostStatus, RosterEntry};
+use backtrail_wire::in_flight::OLDEST_LISTED_MS;
+use backtrail_wire::link::HORIZON_MS;
 
 use super::{DEPARTED_LISTED_MS, Fleet, Host, LONGEST_STEP_MS, MOST_EXCUSED_LISTED, MOST_EXPECTED_LISTED};
 
@@ -16,6 +18,7 @@ impl Fleet {
             status_sequence: host.status.sequence,
             listed_unix_ms: host.stay.listed_unix_ms,
             means_to_stay: host.status.means_to_stay,
+            serving_pools: self.serving_pools(host),
             follows_goodbye: !host.lost.is_empty() && self.recent_losses(host).next().is_none(),
             ..host.entry()
         };
@@ -35,6 +38,26 @@ impl Fleet {
         let left = left.into_iter().map(heard_ms_ago).chain(excused_ms_ago).min();
         let left = left.map(|departed_ms_ago| RosterEntry { departed_ms_ago, ..stand_in(RosterEntry::LEFT) });
         others.into_iter().chain(expired).map(dated).chain(declared).chain(unlisted).chain(left).collect()
+    }
+
+    /// As in [`RosterEntry::serving_pools`]. The fleet's clock stands still in an outage, so it cannot date a last report.
+    fn serving_pools(&self, host: &Host) -> Vec<(Epoch, u64)> {
+        let (id, listed_unix_ms) = (HostId::of(&host.info.name), host.stay.listed_unix_ms);
+        // An agent that has said that it stops may have started again while no coordinator could hear it.
+        let open_since = |status: &HostStatus, reported_unix_ms: u64| {
+            let has_stopped = !status.means_to_stay && status.sequence > 0;
+            reported_unix_ms.saturating_sub(if has_stopped { 0 } else { OLDEST_LISTED_MS })
+        };
+        let replaced = host.lost.iter().filter_map(|(epoch, status)| {
+            let unknown = self.books.unknown((id, *epoch))?;
+            let is_recent = self.synced_unix_ms.saturating_sub(unknown.to_unix_ms) < HORIZON_MS;
+            is_recent.then(|| (*epoch, open_since(status, unknown.from_unix_ms.unwrap_or(listed_unix_ms))))
+        });
+        // A stay that only its keepers told of ends with a removal, though its host said goodbye.
+        let has_left = host.has_said_goodbye(&self.books) || (host.deregistered && host.reported_unix_ms.is_none());
+        let is_present = !has_left && self.at_least_ms_ago(host.heard_clock_ms) < HORIZON_MS;
+        let present = (host.info.epoch, open_since(&host.status, host.reported_unix_ms.unwrap_or(self.synced_unix_ms)));
+        replaced.chain(is_present.then_some(present)).collect()
     }
 
     /// The fleet's clock may be a step behind when it dates something.

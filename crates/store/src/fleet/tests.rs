@@ -56,6 +56,19 @@ fn a_delayed_registration_does_not_replace_a_pool_that_its_coordinator_never_saw
 }
 
 #[test]
+fn a_registration_that_was_held_up_does_not_undo_a_removal() {
+    let (fleet, dispatcher) = (&mut Fleet::default(), &mut Dispatcher::default());
+    screened(fleet, dispatcher, 1, 0);
+    let stale = fleet.roster_version();
+    fleet.remove_host(HostId::of(&register(1).registered[0].name), 0);
+    assert!(fleet.has_new_pool(&register(1)));
+    for (version, stays_removed) in [(stale, true), (fleet.roster_version(), false)] {
+        screened(fleet, dispatcher, 1, version);
+        assert_eq!(fleet.roster()[0].departed, stays_removed);
+    }
+}
+
+#[test]
 fn a_goodbye_is_ignored_once_its_host_has_another_pool_or_a_later_status() {
     for (epoch, sequence, is_stale) in [(2, 5, false), (2, 6, false), (2, 4, true), (1, 9, true)] {
         let fleet = &mut Fleet::default();

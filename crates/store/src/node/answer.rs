@@ -250,6 +250,9 @@ impl Context {
             propose(sync.clone()).await?;
         } else if replica.fleet.lock().fleet.is_news(&sync, unix_ms) {
             propose(sync.clone()).await?;
+        } else {
+            // Seals rest on the answer's roster being no older than the request, which a deposed leader's may be.
+            replica.barrier().await?;
         }
         // The agreement notes any jump, so no answer has a time without the jumps that led to it.
         let (unix_ms, past) = (replica.agreement()?.unix_us / 1000, self.past());

@@ -11,6 +11,8 @@ use backtrail_wire::in_flight::{FoundEntry, LostEntries, LostEntry, MOST_OPEN};
 use super::super::visits::AUTOMATIC_ENTRY;
 use super::*;
 
+mod witnesses;
+
 const ENTRY: u64 = 11;
 const MIDDLE: u64 = 12;
 const OTHER: u64 = 13;
@@ -210,7 +212,7 @@ fn a_host_that_is_heard_again_fires_nothing_unless_that_was_an_old_checkpoint() 
         rig.record(&[visit(5, &[ENTRY])]);
         report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[2]);
         rig.wait(10_000);
-        let found = [FoundEntry { crumb: crumb(ENTRY), silent_ms }].into();
+        let found = [FoundEntry { crumb: crumb(ENTRY), silent_ms, has_stopped: false }].into();
         rig.receive(0, ToAgent::LostEntries(LostEntries { at_ms: rig.now.ms, found, ..LostEntries::default() }));
         rig.wait(15_000);
         assert_eq!(fired_soon(&mut rig), fired);
@@ -344,7 +346,7 @@ fn a_lost_entrys_request_fires_though_its_call_waited_25_seconds() {
 }
 
 fn report_found(rig: &mut Rig) {
-    let found = [FoundEntry { crumb: crumb(ENTRY), silent_ms: 0 }].into();
+    let found = [FoundEntry { crumb: crumb(ENTRY), silent_ms: 0, has_stopped: false }].into();
     rig.receive(0, ToAgent::LostEntries(LostEntries { at_ms: rig.now.ms, found, ..LostEntries::default() }));
 }
 

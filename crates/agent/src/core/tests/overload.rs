@@ -227,3 +227,21 @@ fn late_work_of_a_queued_trace_is_not_offered_again() {
     rig.wait(2_100);
     assert_eq!(rig.offered_to(), [0]);
 }
+
+#[test]
+fn a_trigger_that_never_had_a_pin_is_offered_again_with_all_that_decides_its_class() {
+    let slow = Cause { rule: "checkout".into(), threshold_ns: Some(5), ..Cause::default() };
+    let lost = Cause { rule: "entry_lost".into(), is_undecided: true, silent_host: "entry".into(), ..Cause::default() };
+    for cause in [slow, lost] {
+        let mut rig = with_one_coordinator();
+        rig.receive(0, shedding(0.0));
+        let full = Cause { operation: "a secret".into(), ..cause.clone() };
+        (1..4).for_each(|trace| rig.agent.fire(id(trace), Class::Slow, 0, full.clone(), b""));
+        rig.advance();
+        assert!(rig.offers().iter().all(|(_, offer)| offer.trace != id(3)));
+        rig.receive(0, shedding(1.0));
+        rig.ask(0, 3, Class::Error);
+        let offered = rig.offers().into_iter().find(|(_, offer)| offer.trace == id(3)).unwrap().1;
+        assert!(matches!(&offered.reason, OfferReason::Fired { cause: kept, .. } if *kept == cause), "{offered:?}");
+    }
+}

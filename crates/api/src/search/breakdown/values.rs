@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use backtrail_model::attribute::field;
 use backtrail_model::proto::{SpanHead, repeated};
 use backtrail_model::{Basis, RootCause, Text};
+use backtrail_pack::Comparison;
 use backtrail_pack::term::{self, Term};
-use backtrail_pack::{Comparison, Outline};
 use backtrail_rules::has_failed;
 use foldhash::HashSet;
 
@@ -47,8 +47,7 @@ pub(super) struct Held {
 /// Where the cause is a service that gave no answer or no spans, its span is its caller's. The callee's own span then stands for
 /// it, or else the caller's without its resource.
 pub(super) async fn of_cause(opened: &Opened, only: Option<&str>) -> Result<Values, Unavailable> {
-    let RootCause { basis, site, .. } =
-        Outline::cause(&opened.evidence.headline, &opened.evidence.triggers, &opened.evidence.gaps);
+    let RootCause { basis, site, .. } = opened.evidence.cause();
     let is_at_site = |Span { source, .. }: &Span| {
         let service: Text = backtrail_rules::name(source.service.as_bytes());
         [&service, &source.service].contains(&&site.service)
@@ -85,8 +84,7 @@ pub(super) async fn of_cause(opened: &Opened, only: Option<&str>) -> Result<Valu
 
 /// The values under which a count by this key has the trace.
 pub(super) async fn counted_under(opened: &Opened, key: &str) -> Result<Option<Held>, Unavailable> {
-    let RootCause { basis, site, .. } =
-        Outline::cause(&opened.evidence.headline, &opened.evidence.triggers, &opened.evidence.gaps);
+    let RootCause { basis, site, .. } = opened.evidence.cause();
     let name = match key {
         "host" if site.host.is_empty() && basis == Basis::Missing => unanswering(opened, &site).await?,
         "host" => site.host,

@@ -70,8 +70,9 @@ impl Pack {
             Part::Chunk { index } => return Some(Unpacked::Chunk(Chunk { trace, attempt, class, index, spans })),
             Part::Seal { base, chunks } => (base, chunks),
         };
-        let Evidence { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton } =
-            evidence?;
+        let Evidence {
+            gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton, ..
+        } = evidence?;
         Some(Unpacked::Seal(Box::new(Seal {
             trace,
             attempt,
