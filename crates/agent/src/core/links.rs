@@ -375,7 +375,7 @@ impl Agent {
         let Link { id, weight, silent_ms, up, lateness, beat_ms, .. } = self.links[link];
         if up {
             for pin in self.pins.all.values_mut() {
-                pin.subscriptions.retain(|subscription| usize::from(subscription.link) != link);
+                pin.lose_subscription(link);
                 pin.offered.take_if(|offered| usize::from(offered.link) == link);
                 pin.informed.remove(link);
                 pin.revisions.late_loss.forget_offer(link);

@@ -13,6 +13,7 @@ mod fetching;
 mod first_rules;
 mod former_statuses;
 mod handover;
+mod holds;
 mod ingest;
 mod inquiries;
 mod kept_stays;
@@ -223,6 +224,8 @@ pub struct Agent {
     lost_follower_ms: Option<u64>,
     /// When stale visits, sources and watches are next looked for.
     sweep_ms: u64,
+    /// When the last sweep ran.
+    swept_ms: u64,
     /// The pool has been searched for hangs among the untracked visits that began before then.
     examined_ms: u64,
     /// When the carried records were last read for their templates.
@@ -301,6 +304,7 @@ impl Agent {
             followed_ms: None,
             lost_follower_ms: None,
             sweep_ms: now.ms,
+            swept_ms: now.ms,
             examined_ms: 0,
             is_in_a_hurry: false,
             slice_halvings: 0,
@@ -472,6 +476,8 @@ impl Agent {
 
     fn sweep(&mut self) {
         self.sweep_ms = self.now.ms + (self.real_horizon_ms() / 16).clamp(50, 2_000);
+        let elapsed_ms = self.now.ms.saturating_sub(std::mem::replace(&mut self.swept_ms, self.now.ms));
+        self.prolong_holds(elapsed_ms);
         self.sweep_visits();
         self.fire_for_silent_senders();
         self.unchecked.sweep(self.now.ms, |trace| self.visits.is_running(trace));

@@ -240,7 +240,9 @@ impl Agent {
                 pin.revisions.late_loss = LateLoss::Told(owner as u16);
             }
         }
-        pin.late.is_origin |= pin.is_late_work();
+        if pin.is_late_work() {
+            (pin.late.is_origin, pin.revisions.may_exist) = (true, true);
+        }
         let unanswered = pin.offered.filter(|offered| !offered.answered && usize::from(offered.link) == owner);
         let repeats = unanswered.map_or(0, |offered| offered.repeats.saturating_add(u8::from(!has_earlier)));
         // Late work gets no answer while it is queued.

@@ -348,7 +348,8 @@ impl Agent {
     /// A pin on all that the pool holds of the trace, not yet in the table. It takes the index alone.
     pub(super) fn gather(&mut self, trace: TraceId, hash: u64) -> Box<Pin> {
         // What a revision has in full was not lost by being evicted.
-        let is_stored = matches!(self.ending(hash), Some(Ending::Stored(_)));
+        let ending = self.ending(hash);
+        let is_stored = matches!(ending, Some(Ending::Stored(_)));
         let (mut pin, pool) = (Box::new(Pin::new(trace)), &mut self.pool);
         pin.records.parts.extend(pool.log.extents(hash).map(|extent| Part { extent: Some(extent), carried: 0 }));
         pin.records.parts.reverse();
@@ -366,6 +367,9 @@ impl Agent {
         pin.learnt.unread = pin.revisions.unstored;
         pin.records.bytes =
             pin.records.parts.iter().filter_map(|part| Some(pool.log.extent_len(part.extent?) as u64)).sum();
+        // A record of a watched trace makes its own pin, so only a pin without records can be the first to meet the watch.
+        pin.revisions.may_exist =
+            ending.map_or_else(|| pin.records.parts.is_empty() && self.was_called(hash), Ending::is_stored);
         pin
     }
 

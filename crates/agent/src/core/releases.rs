@@ -5,7 +5,7 @@ use backtrail_wire::link::Outcome;
 
 use super::Agent;
 use super::backoff::FULL_RETRY_MS;
-use super::pin::{Offered, Pending, Pin, Subscription};
+use super::pin::{Offered, Pending, Subscription};
 use super::triggers::{LATER_RETRY_MS, UNFLAGGED_RETRIES};
 use super::watch::Ending;
 
@@ -106,7 +106,7 @@ impl Agent {
 
     fn take_closed(&mut self, hash: u64) {
         let pin = self.pins.get_mut(hash).expect("a release has a pin");
-        (pin.asked, pin.revisions.unstored) = (None, false);
+        (pin.asked, pin.revisions.unstored, pin.revisions.may_exist) = (None, false, false);
         for mut pending in pin.pending.drain(..) {
             self.totals.settle(&mut pending, self.host, self.pool.epoch, None);
         }
@@ -125,14 +125,16 @@ impl Agent {
 
     fn take_refused(&mut self, release: &Release, class: Class, reason: RefusalReason) {
         let (&Release { hash, link, .. }, now_ms) = (release, self.now.ms);
-        let may_be_stored = self.pins.get(hash).is_some_and(|pin| self.may_be_stored(pin, release));
+        // A coordinator that has called the roll may be about to ask. The refused one called none unless it took records.
+        let was_called_by_another = match release.has_taken_records() {
+            true => self.was_called_by_another(hash, link),
+            false => self.was_called(hash),
+        };
         let pin = self.pins.get_mut(hash).expect("a release has a pin");
         let refused: Vec<_> = pin.pending.extract_if(.., |pending| pending.class <= class).collect();
         let (trace, is_over) = (pin.trace, pin.pending.is_empty());
-        // A stored trace is still owed its late work when a trigger is refused. A refusal of that work itself is final.
-        let is_for_a_trigger = !release.has_taken_records() || !refused.is_empty();
-        let is_owed = is_for_a_trigger && may_be_stored && (pin.revisions.unstored || self.visits.is_running(trace));
-        if is_over && is_owed {
+        pin.revisions.may_exist |= was_called_by_another;
+        if is_over {
             pin.late.not_before_ms = now_ms + LATER_RETRY_MS;
         }
         pin.asked = None;
@@ -142,24 +144,10 @@ impl Agent {
             self.links.set_offered(pin, None, now_ms);
         }
         refused.iter().for_each(|pending| self.refuse_pending(trace, pending, reason));
-        if is_over && !is_owed {
+        if is_over {
             self.doubt_ending(hash);
             self.end_pin(hash);
         }
-    }
-
-    /// Whether any collection but the refused one has had the trace. That one may have sealed it, even if it has vanished.
-    fn may_be_stored(&self, pin: &Pin, release: &Release) -> bool {
-        if let Some(ending) = self.ending(release.hash) {
-            return ending.is_stored();
-        }
-        let was_asked_by_another = release.ended.is_none() && pin.asked.is_some();
-        let was_called_by_another = match release.has_taken_records() {
-            true => self.was_called_by_another(release.hash, release.link),
-            // The refused one never got as far as a roll call.
-            false => self.was_called(release.hash),
-        };
-        pin.revisions.may_exist || was_asked_by_another || was_called_by_another
     }
 
     fn take_put_aside(&mut self, release: &Release, is_unflagged: bool) {
@@ -186,6 +174,8 @@ impl Agent {
                 now_ms + (UNFLAGGED_RETRY_MS << denials) - (UNFLAGGED_RETRY_MS << pin.late.denials);
             pin.late.denials = denials;
         } else {
+            // A seal that is committed later than this has its trace searched again.
+            pin.revisions.may_exist = false;
             self.doubt_ending(release.hash);
             self.end_pin(release.hash);
         }

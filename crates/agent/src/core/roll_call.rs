@@ -37,7 +37,7 @@ impl Agent {
                     let found = self.find(called);
                     answer.evicted.extend(found.is_empty().then_some(before + place));
                     for (trace, hash) in found {
-                        self.pin_hit(trace, hash, class.into(), call.is_last_look);
+                        self.pin_hit(trace, hash, class.into(), call);
                     }
                 } else if call.since_ms == 0 && self.holds_as_stored(called) {
                     answer.stored.push(before + place);
@@ -121,7 +121,8 @@ impl Agent {
     }
 
     /// Pins the trace for the `Ask` that should follow. If none does, the pin is offered as late work.
-    fn pin_hit(&mut self, trace: TraceId, hash: u64, rank: Rank, is_last_look: bool) {
+    fn pin_hit(&mut self, trace: TraceId, hash: u64, rank: Rank, call: &RollCall) {
+        let is_last_look = call.is_last_look;
         if is_last_look {
             self.unstored_ms = earliest(self.unstored_ms, self.oldest_record_ms(hash));
         }
@@ -130,6 +131,7 @@ impl Agent {
         }
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
         (pin.held, pin.late.not_before_ms) = (None, pin.late.not_before_ms.max(self.now.ms + LATER_RETRY_MS));
+        pin.revisions.may_exist |= is_last_look || call.since_ms > 0;
         // No seal can still be on its way, so one denial is final.
         pin.late.denials = if is_last_look { UNFLAGGED_RETRIES } else { pin.late.denials };
         self.pins.raise(hash, rank);

@@ -358,8 +358,8 @@ impl Agent {
             let mut pin = self.gather(trace, hash);
             (pin.asked, pin.pending) = (asked.map(|trigger| Asked::new(trigger, now.ms)), pending);
             pin.records.evicted |= doubts == Doubts::Evicted;
-            (pin.records.may_lack_ends, pin.revisions.may_exist) =
-                (doubts != Doubts::None, self.visits.is_running(trace));
+            // The journal does not say what became of the pin's collections, so any of them may have stored the trace.
+            (pin.records.may_lack_ends, pin.revisions.may_exist) = (doubts != Doubts::None, true);
             bookmark.into_iter().for_each(|bookmark| pin.open_at(bookmark, &mut self.pool));
             let is_late_work = pin.is_late_work();
             pin.raise_rank(if is_late_work { Rank::Slow } else { Rank::Related });

@@ -61,7 +61,8 @@ impl Agent {
         });
         let subscription = &mut pin.subscriptions[place];
         if subscription.ticket != ticket {
-            *subscription = fresh;
+            // The collection that this one replaces has sent no release.
+            pin.revisions.may_exist |= std::mem::replace(subscription, fresh).ticket != Subscription::QUEUED;
         }
         // An upgrade must not wait for its turn in the lower rank.
         subscription.queued &= trigger.is_none_or(|trigger| trigger.rank() <= pin.rank);

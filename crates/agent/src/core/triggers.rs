@@ -166,12 +166,9 @@ impl Agent {
                 self.links[usize::from(link)].out.push(ToCoordinator::GaveUp { trace: pin.trace, rank: pin.rank });
             }
             self.links.detach(&mut pin);
-            let is_watched = self.is_watched(hash);
-            // A revision that calls a visit running is owed its end, however long after the watch that comes.
-            let may_be_stored = !pin.ending && (pin.revisions.may_exist || self.ending(hash).is_some());
-            if pin.revisions.unstored && pin.held.is_none() && is_watched
-                || may_be_stored && self.visits.is_running(pin.trace)
-            {
+            // A coordinator that has called the roll may seal the trace before it hears of this.
+            pin.revisions.may_exist |= pin.revisions.unstored && pin.held.is_none() && self.is_watched(hash);
+            if pin.owes_late_work(|| self.visits.is_running(pin.trace)) {
                 self.put_off_pin(hash, &pin);
             }
             self.doubt_ending(hash);
@@ -187,13 +184,15 @@ impl Agent {
         }
     }
 
-    /// Ends a pin that has no trigger left, or lets it end with its last subscription.
+    /// Ends a pin that has no trigger left, or lets it end with its last subscription. One that owes late work stays.
     ///
     /// A silent subscriber may wake and go on with its stream, so the pin stays for as long as that link does.
     pub(super) fn end_pin(&mut self, hash: u64) {
         let Some(pin) = self.pins.get_mut(hash) else { return };
         self.links.set_offered(pin, None, self.now.ms);
-        if pin.subscriptions.is_empty() {
+        if pin.owes_late_work(|| self.visits.is_running(pin.trace)) {
+            pin.ending = false;
+        } else if pin.subscriptions.is_empty() {
             self.pins.remove(hash);
         } else {
             pin.ending = true;

@@ -1,5 +1,8 @@
 //! The traces whose later records must be reported: those that were stored lately, and those that roll calls named.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use backtrail_model::record::next_unparsed;
 use backtrail_model::{Class, Fingerprint, Rank, TraceId};
 use backtrail_wire::link::{HORIZON_MS, WATCH_EXTRA_MS};
@@ -217,12 +220,16 @@ impl Agent {
         let mut was_called = false;
         for call in self.pool.called.matches(&self.pool.memory, fingerprint(hash)) {
             was_called = true;
+            let (mut pin, mut is_streamed) = (self.pins.get_mut(hash), false);
             let links = self.links.iter_mut().enumerate();
             for (place, link) in links.filter(|(_, link)| link.up && is_caller(&self.pool, call, link)) {
-                if self.pins.get(hash).is_none_or(|pin| pin.subscription(place).is_none()) {
-                    link.alerts.insert(fingerprint(hash));
+                match pin.as_ref().and_then(|pin| pin.subscription(place)) {
+                    Some(_) => is_streamed = true,
+                    None => _ = link.alerts.insert(fingerprint(hash)),
                 }
             }
+            // A caller that subscribes tells of the outcome. Any other may have stored the trace without this host.
+            pin.iter_mut().for_each(|pin| pin.revisions.may_exist |= !is_streamed);
         }
         was_called
     }
@@ -246,7 +253,7 @@ impl Agent {
         self.doubt_ending(hash);
         match is_pinned {
             true => {
-                self.pins.get_mut(hash).expect("it was just pinned").late.was_watched = true;
+                self.pins.get_mut(hash).expect("it was just pinned").revisions.may_exist = true;
                 self.pins.raise(hash, class.into());
             }
             false => self.put_off(trace, Some(self.now.ms)),
@@ -267,13 +274,15 @@ impl Agent {
         }
     }
 
-    /// Remembers late work that has no pin, to pin what is left of it when there is room.
+    /// Remembers late work that has no pin, to pin what is left of it when there is room. Past the bound, last looks find it.
     pub(super) fn put_off(&mut self, trace: TraceId, unstored_at_ms: Option<u64>) {
-        if self.pins.put_off.len() >= self.pool.memory.len() / POOL_BYTES_FOR_EACH_UNPINNED {
+        let hash = self.settings.key.hash(trace);
+        let is_full = self.pins.put_off.len() >= self.pool.memory.len() / POOL_BYTES_FOR_EACH_UNPINNED;
+        if is_full && !self.pins.put_off.contains_key(&hash) {
             return self.need_last_looks();
         }
         let new = PutOff { trace, since_ms: self.now.ms, unstored_at_ms, is_lost: false };
-        let put_off = self.pins.put_off.entry(self.settings.key.hash(trace)).or_insert(new);
+        let put_off = self.pins.put_off.entry(hash).or_insert(new);
         put_off.unstored_at_ms = earliest(put_off.unstored_at_ms, unstored_at_ms);
     }
 
@@ -287,8 +296,8 @@ impl Agent {
 
     pub(super) fn retry_late_work(&mut self) {
         let due = self.pins.put_off.iter().filter(|(_, put_off)| self.now.ms >= put_off.since_ms + LATER_RETRY_MS);
-        let due: Vec<(u64, TraceId)> = due.map(|(&hash, put_off)| (hash, put_off.trace)).collect();
-        for (hash, trace) in due {
+        let mut oldest_first = BinaryHeap::from_iter(due.map(|(&hash, it)| Reverse((it.since_ms, hash, it.trace))));
+        while let Some(Reverse((_, hash, trace))) = oldest_first.pop() {
             if !self.pin(trace, hash, Rank::Slow, 0) {
                 return;
             }
@@ -300,7 +309,7 @@ impl Agent {
             pin.revisions.unstored_at_ms = earliest(put_off.unstored_at_ms, pin.revisions.unstored_at_ms);
             // If it has been evicted meanwhile, the next revision says so.
             pin.revisions.unstored |= pin.records.evicted;
-            pin.revisions.may_exist |= self.visits.is_running(trace);
+            pin.revisions.may_exist = true;
             self.pins.raise(hash, Rank::Slow);
         }
     }
@@ -320,9 +329,8 @@ impl Agent {
     /// Whether a stored trace may lack records of the pin, and have no gap for a visit here that is still running.
     pub(super) fn is_owed_to_a_revision(&self, hash: u64, pin: &Pin) -> bool {
         let has_gap = pin.revisions.shows_running && self.visits.is_running(pin.trace);
-        let is_late =
-            pin.late.was_watched || pin.late.is_origin || (pin.is_late_work() && pin.held.is_none() && !pin.ending);
-        pin.revisions.unstored && !has_gap && (is_late || pin.revisions.may_exist || self.is_watched(hash))
+        let is_late = pin.revisions.may_exist || (pin.is_late_work() && pin.held.is_none() && !pin.ending);
+        pin.revisions.unstored && !has_gap && (is_late || self.is_watched(hash))
     }
 
     pub(super) fn oldest_record_ms(&self, hash: u64) -> Option<u64> {

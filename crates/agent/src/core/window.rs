@@ -8,6 +8,9 @@ use std::collections::BTreeSet;
 use backtrail_model::Rank;
 use backtrail_wire::link::OFFER_WINDOW;
 
+/// One offer in so many goes to the pin of its rank that has waited longest. Late work counts as the oldest.
+const OLDEST_TURN: u64 = 20;
+
 /// Belongs to one connection, and ends with it.
 #[derive(Debug, Default)]
 pub struct Window {
@@ -37,8 +40,10 @@ impl Window {
 
     /// Takes the hash of the next waiting pin, if there is room for its offer.
     pub fn next(&mut self) -> Option<u64> {
-        self.waiting.last().filter(|(rank, ..)| self.has_room(*rank))?;
-        self.waiting.pop_last().map(|(.., hash)| hash)
+        let &newest = self.waiting.last().filter(|(rank, ..)| self.has_room(*rank))?;
+        let is_oldests_turn = self.sent % OLDEST_TURN == OLDEST_TURN - 1;
+        let next = if is_oldests_turn { *self.waiting.range((newest.0, 0, 0)..).next()? } else { newest };
+        self.waiting.take(&next).map(|(.., hash)| hash)
     }
 
     /// Takes the hash of a waiting slow pin whose trigger fired before then.

@@ -116,7 +116,8 @@ pub struct Hold {
 /// What the host knows of the trace's revisions.
 #[derive(Debug, Default)]
 pub struct Revisions {
-    /// The trace may be stored. The watch that says the same ends after a horizon, and a running visit can outlast that.
+    /// The trace may be stored, so the pin [owes](Pin::owes_late_work) its records to a revision. Watches end on time, and this
+    /// does not: only a coordinator that has read the store clears it.
     pub may_exist: bool,
     /// The pin has records that no acknowledged revision is known to have.
     pub unstored: bool,
@@ -143,8 +144,6 @@ pub struct LateOffers {
     pub denials: u8,
     /// One of them began the present collection.
     pub is_origin: bool,
-    /// A watch made the pin. That watch may have ended since.
-    pub was_watched: bool,
 }
 
 /// The table's own account of the pin.
@@ -211,6 +210,19 @@ impl Pin {
     /// Whether the host knows of no trigger for it that awaits an outcome.
     pub fn is_late_work(&self) -> bool {
         self.pending.is_empty() && self.asked.is_none()
+    }
+
+    /// Whether a stored trace may lack records of the pin, or the end of a visit. Such a pin ends only as stored, closed,
+    /// unflagged or [put off](super::watch::PutOff). No refusal ends it, since a coordinator refuses without reading the store.
+    pub fn owes_late_work(&self, is_running: impl FnOnce() -> bool) -> bool {
+        self.revisions.may_exist && (self.revisions.unstored || is_running())
+    }
+
+    /// Ends a subscription that will get no release. Its coordinator may have stored what it pulled.
+    pub fn lose_subscription(&mut self, link: usize) {
+        if let Some(place) = self.subscription(link) {
+            self.revisions.may_exist |= self.subscriptions.remove(place).ticket != Subscription::QUEUED;
+        }
     }
 
     /// At least what a pending trigger adds to the entry.

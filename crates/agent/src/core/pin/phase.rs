@@ -26,7 +26,7 @@ pub enum Phase {
     Collected,
     /// Its subscribers have vanished. It is offered at [`Timer::Orphan`].
     Orphaned,
-    /// It waits its turn at a coordinator. It ends at [`Timer::Hold`].
+    /// It waits its turn at a coordinator, and is not stored. It ends at [`Timer::Hold`].
     Held,
     /// It has records that no revision is known to have. It is offered at [`Timer::LateWork`].
     Unstored,
@@ -57,8 +57,8 @@ impl Pin {
             Self { pending, .. } if !pending.is_empty() => Phase::Flagged,
             _ if has_live_subscriber => Phase::Collected,
             Self { asked: Some(_), .. } => Phase::Orphaned,
-            Self { held: Some(_), .. } => Phase::Held,
-            Self { ending: true, .. } => Phase::Over,
+            Self { held: Some(_), revisions, .. } if !revisions.may_exist => Phase::Held,
+            Self { ending: true, revisions, .. } if !revisions.may_exist => Phase::Over,
             Self { revisions, .. } if revisions.unstored => Phase::Unstored,
             Self { subscriptions, .. } if !subscriptions.is_empty() || is_running() => Phase::Idle,
             _ => Phase::Over,

@@ -253,6 +253,8 @@ fn a_refused_trigger_for_a_stored_or_watched_trace_leaves_its_late_work_pinned()
         assert_eq!(offer.reason, OfferReason::Late);
         assert!(rig.pull(owner, 1).0.ends_with(&end(1, 1)));
         rig.release(owner, 1, refusal);
+        assert!(rig.is_pinned(1), "a coordinator that refuses has not read the store");
+        rig.store(1, Class::Slow, None);
         assert!(!rig.is_pinned(1));
     }
 }
@@ -384,10 +386,10 @@ fn without_triggers_traffic_does_not_grow_with_the_request_rate() {
 }
 
 #[test]
-fn a_refused_collection_leaves_late_work_pinned_only_if_another_coordinator_may_have_stored_the_trace() {
-    for (caller, is_pinned) in [(0, false), (1, true)] {
+fn a_refused_collection_leaves_late_work_pinned_only_if_an_earlier_one_may_have_stored_the_trace() {
+    for (caller, is_pinned) in [(None, false), (Some(0), true), (Some(1), true)] {
         let mut rig = Rig::new(1 << 20);
-        rig.call_roll(caller, &[1]);
+        caller.into_iter().for_each(|caller| _ = rig.call_roll(caller, &[1]));
         rig.record(&[span(1, 0, 50)]);
         rig.fire(1, Class::Slow);
         rig.ask(0, 1, Class::Slow);
