@@ -76,6 +76,8 @@ pub struct Stats {
     /// Stored traces that it set out to judge again, and all its reads of stored traces.
     pub revisits: u64,
     pub prior_reads: u64,
+    /// Stored traces that may lack late work, and that found no room among those to judge again.
+    pub dropped_searches: u64,
     /// Sent to the store. One changes the gaps of many traces.
     pub rulings: u64,
     pub conflicts: u64,

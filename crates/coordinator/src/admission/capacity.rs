@@ -4,12 +4,12 @@
 //! committing it for the rest. The true parts depend on what is short, but they cease to matter once both rates are the same.
 //! Every trace that it has is charged whole, so the packs that fall due in five seconds count now.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use backtrail_model::{Rank, TraceId};
 use backtrail_wire::link::{Share, Shares};
 
+use super::excess::{ERRORS_LASTING, Errors, Excess};
 use super::mean::{Rate, Spell, follow, seconds};
 use super::{Commits, HOLD_AFTER, Pulls};
 use crate::time::{Instant, LONG_AGO, Micros, millis};
@@ -60,8 +60,6 @@ const IN_A_FLOOD: (f64, f64) = (0.9, 1.1);
 const QUEUED_COUNTS: f64 = 4.0;
 /// A flood ends once nothing has been shed for this long, by when the last seals have reached the store too.
 const CALM_FOR: Micros = millis(7_000);
-/// Errors are shed only once they alone have exceeded the capacity for this long. A burst is over sooner.
-const ERRORS_LASTING: Micros = millis(7_000);
 /// A trace crosses a dozen hosts, so most traces cross those that have this share of the messages. Fewer hosts refuse only their
 /// own traces, since a share of the IDs would mostly refuse others'.
 const MOSTLY_CROWDED: f64 = 1.0 / 12.0;
@@ -88,16 +86,22 @@ pub struct Arrivals {
     wanted: u64,
     slow: u64,
     errors: u64,
+    /// The sum of those errors' times from trigger to arrival.
+    errors_waited_ms: u64,
     /// Manual triggers and work on stored traces, which are never shed.
     other: u64,
 }
 
 impl Arrivals {
     /// Work on a stored trace has no `rank`.
-    pub(crate) fn count(&mut self, trace: TraceId, rank: Option<Rank>, shares: Shares) {
+    pub(crate) fn count(&mut self, trace: TraceId, rank: Option<Rank>, waited: Micros, shares: Shares) {
         match rank {
             Some(Rank::Related | Rank::Slow) => self.slow += u64::from(shares.slow.has(trace)),
-            Some(Rank::Error) => self.errors += u64::from(shares.errors.has(trace)),
+            Some(Rank::Error) => {
+                let is_taken = u64::from(shares.errors.has(trace));
+                self.errors += is_taken;
+                self.errors_waited_ms += is_taken * (waited / millis(1)).max(0) as u64;
+            }
             Some(Rank::Manual) | None => return self.other += 1,
         }
         self.wanted += u64::from(shares.wanted.has(trace));
@@ -110,6 +114,7 @@ impl std::iter::Sum for Arrivals {
             wanted: a.wanted + b.wanted,
             slow: a.slow + b.slow,
             errors: a.errors + b.errors,
+            errors_waited_ms: a.errors_waited_ms + b.errors_waited_ms,
             other: a.other + b.other,
         })
     }
@@ -164,7 +169,9 @@ pub(crate) struct Capacity {
     usual_per_s: [f64; 2],
     /// As in [`Arrivals`].
     demands: [Demand; 4],
-    recent_errors: VecDeque<(Instant, f64)>,
+    /// The counts at the end of the last period.
+    arrivals: Arrivals,
+    excess: Excess,
     queued: Spell,
     waiting: Spell,
     crowded: Spell,
@@ -202,7 +209,8 @@ impl Default for Capacity {
             lately_per_s: [0.0; 2],
             usual_per_s: [0.0; 2],
             demands: Default::default(),
-            recent_errors: VecDeque::new(),
+            arrivals: Arrivals::default(),
+            excess: Excess::default(),
             queued: Spell::default(),
             waiting: Spell::default(),
             crowded: Spell::default(),
@@ -288,17 +296,21 @@ impl Capacity {
         elapsed: Micros,
         now: Instant,
     ) -> bool {
-        let (Arrivals { wanted, slow, errors, other }, told, sure) = (load.arrivals, self.shares(), self.sure_shares());
+        let (Arrivals { wanted, slow, errors, other, .. }, told, sure) =
+            (load.arrivals, self.shares(), self.sure_shares());
         let counts = [(wanted, sure.wanted), (slow, sure.slow), (errors, sure.errors), (other, Share::ALL)];
         let [own, slow, errors, other] =
             std::array::from_fn(|it| self.demands[it].note(counts[it].0, counts[it].1, elapsed));
         // Errors that were being committed as they came, or that met an outage, exceeded no capacity.
         let were_too_many = errors > windows.1.per_s() && !windows.1.is_out(now);
-        self.recent_errors.push_back((now, if were_too_many { errors } else { 0.0 }));
+        let before = std::mem::replace(&mut self.arrivals, load.arrivals);
+        let whole = |count: u64| count as f64 / sure.errors.fraction().max(LEAST_SHARE);
+        let count = whole(load.arrivals.errors.saturating_sub(before.errors));
+        let waited_s = whole(load.arrivals.errors_waited_ms.saturating_sub(before.errors_waited_ms)) / 1e3;
+        self.excess.note(Errors { mean_per_s: if were_too_many { errors } else { 0.0 }, count, waited_s }, now);
         if windows.1.is_out(now) || now - self.shed_at >= CALM_FOR {
             self.flood_from = if windows.1.is_out(now) { now } else { self.flood_from.max(now - ERRORS_LASTING) };
         }
-        while self.recent_errors.pop_front_if(|&mut (at, _)| now - at > ERRORS_LASTING).is_some() {}
         let waiting = load.queued + windows.1.waiting() as u64;
         self.queued.note(load.queued > 0 && !load.awaits_roster, now);
         self.waiting.note(waiting > 0 && !windows.1.is_out(now), now);
@@ -316,8 +328,7 @@ impl Capacity {
         if now - self.shed_at < CALM_FOR || (is_outpaced && self.has_flood_backlog(load, waiting, now)) {
             let traces = load.traces as f64 + (QUEUED_COUNTS - 1.0) * load.queued as f64;
             let room = self.room_beside(traces, load.export_wait, IN_A_FLOOD) - other;
-            let are_errors_lasting = self.recent_errors.iter().all(|&(_, per_s)| per_s > self.proven_per_s());
-            if are_errors_lasting || now - self.errors_shed_at < CALM_FOR {
+            if self.excess.has_lasted(self.proven_per_s(), now) || now - self.errors_shed_at < CALM_FOR {
                 shares.errors = share_of(room, errors);
             }
             shares.slow = if shares.errors < Share::ALL { Share::NONE } else { share_of(room - errors, slow) };

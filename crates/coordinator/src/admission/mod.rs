@@ -7,12 +7,14 @@ mod admitted;
 mod capacity;
 mod clock;
 mod commits;
+mod excess;
 mod holds;
 mod mean;
 mod offers;
 mod pulls;
 mod queue;
 mod ramp;
+mod sizes;
 #[cfg(test)]
 mod tests;
 
@@ -26,6 +28,7 @@ pub(crate) use offers::Offers;
 pub(crate) use pulls::Pulls;
 pub(crate) use queue::{Admission, Place, Queue, Seat};
 pub(crate) use ramp::Ramp;
+pub(crate) use sizes::Sizes;
 
 /// Admission is reviewed this often.
 pub(crate) const PERIOD: crate::time::Micros = crate::time::millis(100);

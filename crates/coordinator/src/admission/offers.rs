@@ -10,7 +10,7 @@ use backtrail_model::{Rank, TraceId};
 use backtrail_wire::link::Offer;
 use foldhash::HashMap;
 
-/// Past this many in one part, the oldest of the lowest rank is dropped. Its agent has no answer, and so repeats it.
+/// Past this many in one part, the oldest of the lowest rank is put aside.
 const MOST_WAITING: usize = 1 << 16;
 
 /// `T` says where an offer came from.
@@ -40,15 +40,15 @@ impl<T> Offers<T> {
         self.triggers.contains_key(&trace)
     }
 
-    pub(crate) fn push(&mut self, origin: T, offer: Box<Offer>) {
+    /// Returns the offer that has had to make room, which needs an answer.
+    #[must_use]
+    pub(crate) fn push(&mut self, origin: T, offer: Box<Offer>) -> Option<(T, Box<Offer>)> {
         let rank = offer.reason.trigger().map(|trigger| trigger.rank());
         if rank.is_some() {
             *self.triggers.entry(offer.trace).or_default() += 1;
         }
         self.by_rank[rank.unwrap_or(Rank::Slow) as usize].push_back((origin, offer));
-        if self.len() > MOST_WAITING {
-            self.pop_first_of(0..Rank::ALL.len());
-        }
+        if self.len() > MOST_WAITING { self.pop_first_of(0..Rank::ALL.len()) } else { None }
     }
 
     pub(crate) fn pop(&mut self) -> Option<(T, Box<Offer>)> {
@@ -76,7 +76,7 @@ fn a_flood_of_slow_offers_is_bounded_and_displaces_no_error() {
         let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence: 0 };
         let trigger = Trigger::new(id, if number == 0 { Class::Error } else { Class::Slow }, 0, 0);
         let (trace, reason) = ((number as u128).into(), OfferReason::Orphaned { trigger, cause: None });
-        offers.push(
+        _ = offers.push(
             number,
             Box::new(Offer {
                 trace,

@@ -117,6 +117,11 @@ impl Queue {
         self.0.iter().flat_map(|kinds| kinds.queues.values()).filter_map(|queue| queue.first().copied()).min()
     }
 
+    /// The same among the traces of one kind.
+    pub(crate) fn oldest_of(&self, rank: Rank, kind: u32) -> Option<(Instant, Seat)> {
+        self.0[rank as usize].queues.get(&kind)?.first().copied()
+    }
+
     /// Decides on a new trace, when `free` of `room` places are left.
     pub(crate) fn admit(&mut self, trace: TraceId, place: Place, free: usize, room: usize) -> Admission {
         let rationed = room.div_ceil(RATIONED_SHARE);

@@ -39,6 +39,8 @@ struct Rig {
     are_rounds_unread: bool,
     /// The shard of every second ticket has no leader.
     is_half_out: bool,
+    /// Since their triggers fired.
+    offers_waited: Micros,
     arrivals: Arrivals,
     /// Agents hear of them three periods late.
     told: VecDeque<Shares>,
@@ -85,7 +87,7 @@ impl Rig {
                 self.seen.refused[class as usize] += 1;
                 continue;
             }
-            self.arrivals.count(trace, Some(rank), self.capacity.sure_shares());
+            self.arrivals.count(trace, Some(rank), self.offers_waited, self.capacity.sure_shares());
             self.queued[class as usize].push_back(self.traces.len() as u64);
             self.traces.push((class, self.now));
         }
@@ -208,6 +210,22 @@ fn a_burst_of_errors_and_an_outage_of_the_store_refuse_nothing() {
         rig.is_store_out = false;
         let after = rig.run(90, [0.2, 0.2]);
         assert_eq!((meanwhile.refused, after.refused, rig.commits.waiting()), ([0; 2], [0; 2], 0), "{case}");
+    }
+}
+
+#[test]
+fn a_burst_of_errors_is_refused_neither_for_its_height_nor_for_offers_that_come_late() {
+    for (seconds, times, late_seconds) in [(5, 14.0, 0), (6, 4.0, 0), (5, 4.0, 3)] {
+        let mut rig = in_a_storm();
+        let meanwhile = rig.run(seconds, [0.0, times]);
+        let mut late = 0;
+        for second in 1..=late_seconds {
+            rig.offers_waited = millis(1_000 * second);
+            late += rig.run(1, [0.0, times]).refused[1];
+        }
+        rig.offers_waited = Micros::ZERO;
+        let after = rig.run(10, [0.0, 0.2]);
+        assert_eq!([meanwhile.refused[1], late, after.refused[1]], [0; 3], "{times} times for {seconds} s");
     }
 }
 

@@ -194,6 +194,7 @@ impl Coordinator {
     pub fn is_idle(&self) -> bool {
         self.stats.traces == 0
             && self.parts.iter().all(Berth::is_at_rest)
+            && self.absences.searches() == 0
             && self.report.is_idle()
             && !self.latecomers.is_asking()
             && self.common.fleet.outboxes.is_flushed()

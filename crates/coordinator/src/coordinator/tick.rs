@@ -173,9 +173,23 @@ impl Coordinator {
         lossy.for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
         // Those that have only just fallen due can still be in time, so no backlog or overload keeps them from half of the room.
         let mut due = Vec::from_iter(self.absences.take_exported(*now - SILENCE..*now, export_room / 2));
-        let room = if has_room && !rounds.rulings.holds_lifts { most } else { due.len() };
+        // A search may end a wrong `complete`, so neither an overload nor a stop keeps it from its share.
+        let searches = if has_room {
+            most.div_ceil(2)
+        } else if self.is_draining {
+            most
+        } else {
+            spared
+        };
+        if !rounds.rulings.holds_lifts {
+            let room = due.len() + searches;
+            due.extend(self.absences.take_timed(Revisit::Search, *now, searches));
+            due.extend(rounds.rulings.unfiled.take_due(room - due.len()).map(|trace| (trace, Revisit::Search)));
+        }
+        let room = if has_room && !rounds.rulings.holds_lifts { most.max(due.len()) } else { due.len() };
         due.extend(self.absences.take_due(fleet, *now, room - due.len()));
         due.extend(rounds.rulings.unfiled.take_due(room - due.len()).map(|trace| (trace, Revisit::Search)));
+        self.stats.dropped_searches = self.absences.dropped_searches;
         due.extend(self.absences.take_exported(LONG_AGO..due_by, export_room.saturating_sub(due.len())));
         for (trace, revisit) in due {
             self.parts[part_of_trace(trace, settings.parts)].input.errands.push(Errand::Revisit(trace, revisit));

@@ -58,8 +58,11 @@ pub(crate) struct Absences {
     departed: BTreeMap<HostId, Vec<TraceId>>,
     /// Newest last, and taken from there: hosts are likeliest to hold those still.
     due: Vec<TraceId>,
-    /// With the time from which each may be made, in order.
-    timed: VecDeque<(Instant, TraceId, Revisit)>,
+    /// For each kind of revisit: the traces, with the time from which each may be made, in order. A search may end a wrong
+    /// `complete`, so searches have a bound of their own, and are not counted in `len`.
+    timed: [VecDeque<(Instant, TraceId)>; 2],
+    /// The searches that found no room.
+    pub dropped_searches: u64,
     /// The same without the times. Each of a trace's hosts may ask for the same revisit.
     put_off: HashSet<(TraceId, Revisit)>,
     len: usize,
@@ -84,10 +87,25 @@ impl Absences {
 
     /// Has the revisit made after a short wait, unless the same one has yet to begin.
     pub(crate) fn put_off(&mut self, trace: TraceId, revisit: Revisit, now: Instant) {
-        if self.len < MOST_TRACES && self.put_off.insert((trace, revisit)) {
-            self.timed.push_back((now + RETRY, trace, revisit));
-            self.len += 1;
+        let is_search = revisit == Revisit::Search;
+        if MOST_TRACES <= if is_search { self.searches() } else { self.len } {
+            self.dropped_searches += u64::from(is_search && !self.put_off.contains(&(trace, revisit)));
+        } else if self.put_off.insert((trace, revisit)) {
+            self.timed[revisit as usize].push_back((now + RETRY, trace));
+            self.len += usize::from(!is_search);
         }
+    }
+
+    pub(crate) fn searches(&self) -> usize {
+        self.timed[Revisit::Search as usize].len()
+    }
+
+    /// Takes up to `most` revisits of one kind that were put off, and whose time has come.
+    pub(crate) fn take_timed(&mut self, revisit: Revisit, now: Instant, most: usize) -> Vec<(TraceId, Revisit)> {
+        let timed = std::iter::from_fn(|| self.timed[revisit as usize].pop_front_if(|(at, _)| *at <= now));
+        let taken = Vec::from_iter(timed.take(most).map(|(_, trace)| (trace, revisit)));
+        taken.iter().for_each(|revisit| _ = self.put_off.remove(revisit));
+        taken
     }
 
     /// The end of a running visit may be among the records that the decree says a host has lost.
@@ -160,15 +178,13 @@ impl Absences {
         std::iter::from_fn(|| self.inherited.pop_last()).take(if is_futile { most / FUTILE_SHARE } else { most })
     }
 
-    /// Takes up to `most` revisits whose time has come.
+    /// Takes up to `most` revisits of traces whose silent hosts may answer now.
     pub(crate) fn take_due(&mut self, fleet: &mut Fleet, now: Instant, most: usize) -> Vec<(TraceId, Revisit)> {
         self.note_returns(fleet, now);
         self.note_lost_pools(fleet);
         self.ping_doubtful(fleet, now);
         self.make_room(fleet);
-        let timed = std::iter::from_fn(|| self.timed.pop_front_if(|(at, ..)| *at <= now));
-        let mut taken: Vec<_> = timed.take(most.div_ceil(2)).map(|(_, trace, revisit)| (trace, revisit)).collect();
-        taken.iter().for_each(|revisit| _ = self.put_off.remove(revisit));
+        let mut taken = self.take_timed(Revisit::Silent, now, most.div_ceil(2));
         let due = self.due.drain(self.due.len().saturating_sub(most - taken.len())..);
         taken.extend(due.map(|trace| (trace, Revisit::Silent)));
         self.len -= taken.len();
@@ -242,9 +258,9 @@ fn was_slow(host: &Host, fleet: &Fleet, now: Instant) -> bool {
 
 #[test]
 fn a_revisit_that_many_hosts_ask_for_is_made_once_and_again_only_if_asked_for_afterwards() {
-    let (mut absences, mut fleet, trace) = (Absences::default(), Fleet::default(), TraceId::default());
+    let (mut absences, trace) = (Absences::default(), TraceId::default());
     for now in [Instant::START, Instant::START + DELIVERY] {
         (0..5).for_each(|_| absences.put_off(trace, Revisit::Search, now));
-        assert_eq!(absences.take_due(&mut fleet, now + RETRY, 100), [(trace, Revisit::Search)]);
+        assert_eq!(absences.take_timed(Revisit::Search, now + RETRY, 100), [(trace, Revisit::Search)]);
     }
 }

@@ -162,7 +162,13 @@ impl Rounds {
     pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Instant) {
         let pool_lost_at = host.crashed_at(now);
         let Host { watching, clock, id, info, unstored_at, overlooked_at, .. } = host;
-        watching.unstored_from = unstored_at.map(|at| self.first_asked_after(at - WATCH));
+        let unstored_from = unstored_at.map(|at| self.first_asked_after(at - WATCH));
+        // A watch that was kept open for late work ends now. The host may have forgotten that work, and not stored it.
+        if let Some(from) = std::mem::replace(&mut watching.unstored_from, unstored_from) {
+            let ended = from..unstored_from.unwrap_or(u64::MAX).min(self.watched_from);
+            let is_owed = |&number: &u64| self.get(number).is_some_and(|it| *overlooked_at >= Some(it.watched_since));
+            watching.looks_unsent.extend(ended.filter(is_owed));
+        }
         let loss = |lost, at| Loss { host: info.name.clone(), lost, at };
         if answer.has_kept_watches {
             watching.vouched_at = sent.at;

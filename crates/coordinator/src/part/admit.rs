@@ -9,7 +9,7 @@ use super::advance::DECISIONS_PER_TURN;
 use super::backlog::{Claim, Waiting};
 use super::{LASTING_REASONS, Turn, refusal_key};
 use crate::admission::{Admission, Admitted, Place, Seat, most_held};
-use crate::time::{Instant, Micros, millis};
+use crate::time::{DELIVERY, Instant, Micros, SILENCE, millis};
 use crate::trace::{Charge, Collection, Effect};
 
 /// Work on stored traces queues as one more kind of slow trace.
@@ -17,6 +17,9 @@ const LATE_WORK: (Class, u32) = (Class::Slow, 0);
 /// A turn begins at most so many traces, and so many span bytes. A part that lacks CPU then takes longer over each turn and
 /// so begins fewer, while its turns stay near 30 ms. Offers are therefore read, and pins made, in time at any load.
 const BEGUN_IN_A_TURN: (u64, u64) = (320, 8 << 20);
+/// This share of the traces that begin are those that have waited longest, once they are late. So none waits for ever.
+const OUT_OF_TURN: f64 = 0.05;
+
 /// A part's share of what the coordinator may take on.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Quota {
@@ -61,7 +64,7 @@ impl Turn<'_> {
                 let is_flood = self.quota.shares.highest_shed().is_some();
                 if is_flood || self.shared.now - fired_at < millis(MOVABLE_FOR_MS) {
                     let rank = trigger.filter(|_| !is_stored).map(|trigger| trigger.rank());
-                    self.shared.stats.arrivals.count(trace, rank, self.quota.shares);
+                    self.shared.stats.arrivals.count(trace, rank, self.shared.now - fired_at, self.quota.shares);
                 }
                 self.backlog.open(Admitted::new(trace, is_stored, self.shared.now), place, &claim)
             }
@@ -151,6 +154,7 @@ impl Turn<'_> {
     /// Begins the traces whose turn it is. The others' origins are told that they wait, and their pins are kept up.
     pub(super) fn serve_backlog(&mut self) {
         self.queue_inherited_that_are_due();
+        self.begin_out_of_turn();
         for _ in 0..BEGUN_IN_A_TURN.0.min(BEGUN_IN_A_TURN.1 / self.budget.usual_bytes.max(1)) {
             let Some(lowest) = self.lowest_rank_to_begin() else { break };
             if self.backlog.queued() == 0 && !(lowest == Rank::Related && self.queue_inherited_early()) {
@@ -158,7 +162,9 @@ impl Turn<'_> {
             }
             let in_time_from = self.shared.now - self.quota.longest_in_time;
             let Some(seat) = self.backlog.queue.next(lowest, in_time_from, self.quota.are_too_many) else { break };
+            self.earn_turn();
             self.begin(seat);
+            self.begin_out_of_turn();
         }
         self.budget.was_blocked |= self.backlog.queued() > 0;
         self.backlog.end_turn(|origin, trace| {
@@ -169,23 +175,48 @@ impl Turn<'_> {
         self.hold_due();
     }
 
-    /// Errors may go to twice each bound. Otherwise slow traces that had begun would keep them waiting
-    /// whenever a bound shrank. Only half the room for traces may be walking.
-    fn lowest_rank_to_begin(&self) -> Option<Rank> {
-        let (settings, stats) = (&self.shared.settings, &self.shared.stats);
-        let has_room = stats.held_bytes < settings.memory / settings.parts as u64
+    pub(super) fn earn_turn(&mut self) {
+        self.budget.out_of_turn = (self.budget.out_of_turn + OUT_OF_TURN).min(1.0);
+    }
+
+    /// The oldest trace and the oldest late work take turns. They pass every rank and window, but not the bounds on memory.
+    fn begin_out_of_turn(&mut self) {
+        if self.budget.out_of_turn < 1.0 || self.backlog.queued() == 0 || !self.has_room_to_begin() {
+            return;
+        }
+        let (queue, now) = (&self.backlog.queue, self.shared.now);
+        let oldest = queue.oldest().filter(|&(since, _)| now - since > DELIVERY);
+        let late_work =
+            queue.oldest_of(LATE_WORK.0.into(), LATE_WORK.1).filter(|&(since, _)| now - since > SILENCE.times(2));
+        self.budget.is_late_works_turn ^= true;
+        let next = if self.budget.is_late_works_turn { late_work.or(oldest) } else { oldest.or(late_work) };
+        let weight = next.map_or(1, |(_, seat)| self.budget.sizes.weight(self.backlog[seat].place.rank()));
+        self.budget.out_of_turn -= weight as f64;
+        next.into_iter().for_each(|(_, seat)| self.begin(seat));
+    }
+
+    /// Only half the room for traces may be walking.
+    fn has_room_to_begin(&self) -> bool {
+        self.shared.stats.held_bytes < self.memory()
             && self.table.walking() < self.most_traces().div_ceil(2)
-            && self.table.len() < self.most_traces();
+            && self.table.len() < self.most_traces()
+    }
+
+    /// Errors may go to twice each bound. Otherwise slow traces that had begun would keep them waiting
+    /// whenever a bound shrank.
+    fn lowest_rank_to_begin(&self) -> Option<Rank> {
+        let stats = &self.shared.stats;
         let small_bytes = stats.in_hand_bytes - self.budget.bulk_bytes;
         // After a stall nothing is sealed until the roster has been read, so every trace that has begun is still in hand.
         let unsealed = if self.shared.fleet.stalled_at.is_some() { self.table.walking() as u64 } else { 0 };
         let bounds_filled = (small_bytes.max(unsealed * self.budget.usual_bytes)
             / self.budget.ramp.bytes(self.memory()))
         .max(stats.walking / self.quota.most_walking)
+        .max((stats.walking + self.budget.sizes.extra() >= self.quota.most_walking).into())
         .max(self.quota.committing * self.budget.usual_bytes / self.memory())
         .max(self.quota.yields_to_seals.into())
         .max((self.table.dirty() / DECISIONS_PER_TURN) as u64);
-        [Rank::Related, Rank::Error].get(bounds_filled as usize).copied().filter(|_| has_room)
+        [Rank::Related, Rank::Error].get(bounds_filled as usize).copied().filter(|_| self.has_room_to_begin())
     }
 
     fn begin(&mut self, seat: Seat) {
@@ -198,6 +229,7 @@ impl Turn<'_> {
         let collection = self.table.touch(ticket).expect("it was just opened");
         claims.into_iter().for_each(|claim| claim.apply(collection, shared));
         collection.start(shared);
+        self.budget.sizes.begin(ticket, place.rank());
         self.recharge(ticket, Charge { all: self.budget.usual_bytes, bulk: 0 });
     }
 

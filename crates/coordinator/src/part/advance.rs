@@ -4,7 +4,7 @@ use backtrail_model::Ticket;
 
 use super::Turn;
 use crate::time::HORIZON;
-use crate::trace::{Charge, Collection, Next};
+use crate::trace::{CHUNK_BYTES, Charge, Collection, Next};
 
 /// Keeps a tick to a few milliseconds, so that walks go on, and so that a busy core does not take itself for stalled.
 pub(super) const DECISIONS_PER_TURN: usize = 3000;
@@ -36,6 +36,10 @@ impl Turn<'_> {
         self.shared.stats.in_hand_bytes = self.shared.stats.in_hand_bytes + charge.all - former.all;
         let walks = |charge: Charge| u64::from(charge.all > charge.bulk);
         self.shared.stats.walking = self.shared.stats.walking + walks(charge) - walks(former);
+        if walks(former) > walks(charge) {
+            // Grants pace what a trace has beyond a chunk.
+            self.budget.sizes.end(ticket, collection.triggers.rank(), collection.spool.total.min(CHUNK_BYTES));
+        }
         self.budget.bulk_bytes = self.budget.bulk_bytes + charge.bulk - former.bulk;
     }
 
@@ -78,6 +82,13 @@ impl Turn<'_> {
         self.recently.refused.age(HORIZON / 4, self.shared.now);
         self.budget.ramp.end_period(self.shared.stats.in_hand_bytes - self.budget.bulk_bytes);
         self.recently.spares.retain(|&ticket, _| self.table.has(ticket));
+        let is_open = |trace| self.table.ticket_of(trace).is_some() || self.backlog.seat_of(trace).is_some();
+        self.recently.adopted.retain(|&trace, _| is_open(trace));
+        // A period in which nothing began counts as one trace, so the oldest have their turns at a standstill too.
+        if std::mem::replace(&mut self.budget.begun_by_last_period, self.shared.stats.begun) == self.shared.stats.begun
+        {
+            self.earn_turn();
+        }
         self.refuse_overdue();
         if has_new_links {
             let fleet = &self.shared.fleet;

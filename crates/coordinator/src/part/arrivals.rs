@@ -1,6 +1,6 @@
 //! What hosts and the query API say of a trace: offers, pieces and triggers.
 
-use backtrail_model::{Cause, HostId, Rank, Refusal, RefusalReason, Ticket, TraceId, Trigger};
+use backtrail_model::{Cause, Class, HostId, Rank, Refusal, RefusalReason, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MOVABLE_FOR_MS, Offer, OfferReason, Outcome, ToAgent};
 use backtrail_wire::store::{Manual, ManualOutcome};
 
@@ -96,10 +96,21 @@ impl Turn<'_> {
         }
         // A host that has told of lost work takes the next release for an answer, so nothing may overtake that.
         if (self.offers_left == 0 || self.budget.offers.len() > 0) && offer.reason != OfferReason::LateAndLost {
-            return self.budget.offers.push((sender, self.shared.now), offer);
+            return self.queue_offer((sender, self.shared.now), offer);
         }
         self.offers_left = self.offers_left.saturating_sub(1);
         self.handle_offer(sender, offer);
+    }
+
+    pub(super) fn queue_offer(&mut self, origin: (Sender, Instant), offer: Box<Offer>) {
+        let dropped = self.budget.offers.push(origin, offer);
+        // An agent trusts an overloaded coordinator to keep a trigger's offer. It repeats late work by itself.
+        if let Some(((sender, _), offer)) = dropped.filter(|(_, offer)| offer.reason.trigger().is_some())
+            && !sender.is_replaced(&self.shared.fleet)
+        {
+            let release = ToAgent::Release { trace: offer.trace, ticket: None, outcome: Outcome::Later };
+            self.shared.send(sender.host, release);
+        }
     }
 
     pub(super) fn read_waiting_offers(&mut self) {
@@ -208,12 +219,19 @@ impl Turn<'_> {
         self.claim(trace, Claim::Unlisted(Box::new(late)), self.shared.now).ok();
     }
 
-    /// No host has counted the trigger, so a refusal is reported from here.
+    /// No host has counted the trigger, so a refusal is reported from here, whenever it comes.
     pub(super) fn adopt(&mut self, Orphan { trace, trigger, fired_at }: Orphan) {
         let claim = Claim::Unlisted(Box::new((trigger, Cause::forgotten(trigger), 1)));
-        if let Err(Outcome::Refused { class, reason }) = self.claim(trace, claim, fired_at) {
-            self.shared.defer(Effect::Refusal(Refusal { trace, class, reason, host: trigger.id.host }));
+        let adopted = (trigger.class, trigger.id.host);
+        match self.claim(trace, claim, fired_at) {
+            Ok(()) => self.recently.adopted.entry(trace).or_default().push(adopted),
+            Err(Outcome::Refused { reason, .. }) => self.report_refusal(trace, adopted, reason),
+            Err(_) => {}
         }
+    }
+
+    pub(super) fn report_refusal(&mut self, trace: TraceId, (class, host): (Class, HostId), reason: RefusalReason) {
+        self.shared.defer(Effect::Refusal(Refusal { trace, class, reason, host }));
     }
 
     pub(super) fn handle_manual(&mut self, manual: Manual) {

@@ -97,8 +97,9 @@ impl Turn<'_> {
             (own.held_bytes, own.traces) = (own.held_bytes - levels.held_bytes, own.traces - levels.traces);
             self.table.put_back(collection);
             self.carry_out(ticket, next);
-            for Away { input: earlier, offers, .. } in self.table.away.extract_if(.., |away| away.ticket == ticket) {
-                offers.into_iter().for_each(|(origin, offer)| self.budget.offers.push(origin, offer));
+            let back = Vec::from_iter(self.table.away.extract_if(.., |away| away.ticket == ticket));
+            for Away { input: earlier, offers, .. } in back {
+                offers.into_iter().for_each(|(origin, offer)| self.queue_offer(origin, offer));
                 input.shares.splice(..0, earlier.shares);
                 input.replies.splice(..0, earlier.replies);
                 input.errands.splice(..0, earlier.errands);

@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use backtrail_model::fetch::fetch;
-use backtrail_model::{Rank, RefusalReason, Seal, Ticket, TraceId};
+use backtrail_model::{Class, HostId, Rank, RefusalReason, Seal, Ticket, TraceId};
 use backtrail_wire::link::{Offer, OfferReason};
 use backtrail_wire::store::{Manual, StoreReply};
 
@@ -28,7 +28,7 @@ pub(crate) use self::giants::Giant;
 use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
 use self::table::{FETCHED_AHEAD, Table};
-use crate::admission::{Holds, Offers, Ramp};
+use crate::admission::{Holds, Offers, Ramp, Sizes};
 use crate::fleet::{Fleet, Hit, Revisit};
 use crate::ids::HostIndex;
 use crate::intake::Share;
@@ -120,6 +120,8 @@ struct Memory {
     /// By [`refusal_key`]. Whole traces are refused, so another trigger or a repeated offer must not store it.
     refused: Recent,
     spares: spares::Spares,
+    /// The class and the dead host of each adopted trigger whose trace has no outcome yet.
+    adopted: foldhash::HashMap<TraceId, Vec<(Class, HostId)>>,
 }
 
 /// The reasons for a refusal that hold for a whole trace, and not only for the moment.
@@ -138,6 +140,11 @@ pub(crate) struct Budget {
     /// When the next inherited trace may begin early.
     spare_from: Instant,
     ramp: Ramp,
+    sizes: Sizes,
+    /// How many traces may begin out of turn. A heavy one leaves a debt.
+    out_of_turn: f64,
+    is_late_works_turn: bool,
+    begun_by_last_period: u64,
     /// The large traces that wait for a grant.
     line: VecDeque<Ticket>,
     /// The part of `Stats::in_hand_bytes` that is bulk.

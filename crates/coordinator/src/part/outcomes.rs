@@ -155,6 +155,9 @@ impl Turn<'_> {
 
     pub(super) fn note_refusal(&mut self, trace: TraceId, rank: Rank, reason: RefusalReason) {
         self.shared.stats.refused[rank.class() as usize] += 1;
+        for adopted in self.recently.adopted.remove(&trace).into_iter().flatten() {
+            self.report_refusal(trace, adopted, reason);
+        }
         self.shared.stats.refused_related += u64::from(rank == Rank::Related);
         if rank != Rank::Manual && LASTING_REASONS.contains(&reason) {
             self.recently.refused.insert(refusal_key(trace, rank, reason));

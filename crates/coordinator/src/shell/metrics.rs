@@ -15,7 +15,7 @@ use crate::trace::Stages;
 
 type Reading = fn(&Stats) -> u64;
 
-const COUNTERS: [(&str, &str, Reading); 18] = [
+const COUNTERS: [(&str, &str, Reading); 19] = [
     ("offers_total", "Offers from agents, repeats included.", |stats| stats.offers),
     ("pieces_total", "Pieces received.", |stats| stats.pieces),
     ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
@@ -27,6 +27,11 @@ const COUNTERS: [(&str, &str, Reading); 18] = [
     }),
     ("suspects_total", "Stock spans whose ancestors were to be looked at, probes included.", |stats| stats.suspects),
     ("wide_looks_total", "Times that every host was asked for such a span's ancestors.", |stats| stats.wide_looks),
+    (
+        "dropped_searches_total",
+        "Stored traces that may lack late work, and found no room to be judged again.",
+        |stats| stats.dropped_searches,
+    ),
     ("verdicts_total", "Times that a trace was judged.", |stats| stats.verdicts),
     ("later_revisions_total", "Seals committed after a trace's first.", |stats| stats.later_revisions),
     ("first_export_gaps_total", "Seals committed with the gap for a first export.", |stats| stats.first_export_gaps),

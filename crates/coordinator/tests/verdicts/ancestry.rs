@@ -158,6 +158,20 @@ fn the_trigger_of_a_lost_host_stores_its_trace_unless_the_request_was_healthy() 
     }
 }
 
+/// Host 1 has died with a held trigger, and the coordinator has just taken its trace up.
+pub fn with_adopted_trigger() -> Rig {
+    let mut rig = fleet(&[]);
+    rig.loose_span(0, 2, 10);
+    suspect(&mut rig, false);
+    rig.run(5);
+    rig.kill(1);
+    while rig.core.stats().traces == 0 {
+        assert!(rig.now_ms < 60_000, "it never does");
+        rig.run(5);
+    }
+    rig
+}
+
 #[test]
 fn a_host_that_is_lost_before_it_acts_on_a_finding_loses_no_trace() {
     for has_fired in [false, true] {

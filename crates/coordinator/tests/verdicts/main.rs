@@ -40,6 +40,7 @@ mod settling;
 mod shard;
 mod silence;
 mod stalls;
+mod starvation;
 mod stays;
 mod succession;
 mod timing;

@@ -43,7 +43,7 @@ fn a_host_with_no_room_to_watch_is_named_if_it_evicts_or_forgets_between_two_loo
 }
 
 /// Lets time pass with a round every two seconds, in whose answers hosts vouch for their watches.
-fn run_with_rounds(rig: &mut Rig, seconds: u64) {
+pub fn run_with_rounds(rig: &mut Rig, seconds: u64) {
     let ours = rig.trace;
     for _ in 0..seconds / 2 {
         rig.trace = u128::from(rig.now_ms).into();

@@ -65,6 +65,8 @@ pub struct Rig {
     pub are_goodbyes_stale: bool,
     pub is_behind_with_refusals: bool,
     pub reports: Vec<HostReport>,
+    /// Those that the coordinator has counted itself.
+    pub refusals: Vec<backtrail_model::Refusal>,
     pub unregistered_pools: Vec<backtrail_model::Epoch>,
     pub lessons: Vec<Lesson>,
     /// Each with the time of its sync.
@@ -140,6 +142,7 @@ impl Rig {
             is_behind_with_refusals: false,
             unregistered_pools: Vec::new(),
             reports: Vec::new(),
+            refusals: Vec::new(),
             lessons: Vec::new(),
             settled_goodbyes: Vec::new(),
             pending: None,

@@ -63,6 +63,7 @@ impl Rig {
                 self.settled_goodbyes.extend(sync.settled_goodbyes.into_iter().map(|it| (it, self.now_ms)));
                 self.unregistered_pools.extend(sync.unregistered_pools.iter().map(|&(_, epoch)| epoch));
                 self.reports.extend(sync.statuses);
+                self.refusals.extend(sync.refusals);
                 let roster =
                     (sync.roster_version != self.roster_version).then(|| (self.roster_version, self.roster.clone()));
                 StoreReply::Sync(Box::new(Synced {
