@@ -15,7 +15,7 @@ A pin has one flag, `may_exist`: its trace may be stored. A pin with that flag *
 | Stored | A release that covers its records |
 | Closed | A release, after a read of the store |
 | Unflagged | Reads of the store for 31 s. A seal that commits later than that has its trace searched again. |
-| Put off | The agent, for want of room. If it then forgets the entry, it asks for last looks, and the coordinator looks before it closes that watch. |
+| Put off | The agent, for want of room. If it restarts, the coordinator looks at those watches again. Past twice its bound, the list counts a dropped record. |
 
 A refusal is not among them, since a coordinator refuses without reading the store.
 
@@ -35,6 +35,7 @@ The flag is set when the evidence arrives, and does not expire:
 | Keep every refused pin until the store has denied it | In a flood, each refused trace would cost three reads for each of its dozen hosts, and keep their pins for 31 s. |
 | Have the coordinator read the store before it refuses | A refusal must cost less than the trace, and the store may be what is overloaded. |
 | Look up the watch whenever a pin is made | It is a cache miss for each host and trace. Only an empty pin needs it, since a watched trace's record makes its own pin. |
+| Look again at each open watch as it closes, if the host has overlooked anything | This was tried, and never ended in the simulator. A tiny pool forgets what is stored, so each look found the same records, stored them again, and overflowed the same table. |
 
 Two old tests asserted the bug: that a coordinator's refusal ends late work which the same coordinator had watched for. A coordinator forgets its own stored traces after 30 to 60 s, so that is the very case that loses data.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Two moving means for each trace. Nothing changes until slow traces are twice the mean.
 
-**Test.** `large_slow_traces_on_a_narrow_link_make_no_error_late` and `only_slow_traces_that_are_far_larger_than_the_mean_count_as_several`.
+**Test.** `only_slow_traces_that_are_far_larger_than_the_mean_count_as_several`.

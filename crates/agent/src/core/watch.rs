@@ -274,12 +274,19 @@ impl Agent {
         }
     }
 
-    /// Remembers late work that has no pin, to pin what is left of it when there is room. Past the bound, last looks find it.
+    /// Remembers late work that has no pin, to pin what is left of it when there is room.
     pub(super) fn put_off(&mut self, trace: TraceId, unstored_at_ms: Option<u64>) {
-        let hash = self.settings.key.hash(trace);
-        let is_full = self.pins.put_off.len() >= self.pool.memory.len() / POOL_BYTES_FOR_EACH_UNPINNED;
-        if is_full && !self.pins.put_off.contains_key(&hash) {
-            return self.need_last_looks();
+        let (hash, most) = (self.settings.key.hash(trace), self.pool.memory.len() / POOL_BYTES_FOR_EACH_UNPINNED);
+        if self.pins.put_off.len() >= most && !self.pins.put_off.contains_key(&hash) {
+            // Last looks find work that has just come for a watch. Older work has a second share, and past that is lost.
+            if unstored_at_ms == Some(self.now.ms) && self.is_watched(hash) {
+                return self.need_last_looks();
+            }
+            if self.pins.put_off.len() >= 2 * most {
+                self.totals.dropped_records = self.totals.dropped_records.saturating_add(1);
+                (self.totals.loss_ms, self.changes.any) = (Some(self.now.ms), true);
+                return self.need_last_looks();
+            }
         }
         let new = PutOff { trace, since_ms: self.now.ms, unstored_at_ms, is_lost: false };
         let put_off = self.pins.put_off.entry(hash).or_insert(new);

@@ -161,14 +161,15 @@ impl Rounds {
     /// Takes what an answer says of the host's watch.
     pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Instant) {
         let pool_lost_at = host.crashed_at(now);
-        let Host { watching, clock, id, info, unstored_at, overlooked_at, .. } = host;
-        let unstored_from = unstored_at.map(|at| self.first_asked_after(at - WATCH));
-        // A watch that was kept open for late work ends now. The host may have forgotten that work, and not stored it.
-        if let Some(from) = std::mem::replace(&mut watching.unstored_from, unstored_from) {
-            let ended = from..unstored_from.unwrap_or(u64::MAX).min(self.watched_from);
-            let is_owed = |&number: &u64| self.get(number).is_some_and(|it| *overlooked_at >= Some(it.watched_since));
-            watching.looks_unsent.extend(ended.filter(is_owed));
+        let Host { watching, clock, id, info, link, unstored_at, overlooked_at, .. } = host;
+        // An agent that has restarted has forgotten the late work that it had put off, whose watches may have ended.
+        let is_new_link = link.as_ref().is_some_and(|link| link.opened_at >= watching.answered_at);
+        if let Some(from) =
+            watching.unstored_from.filter(|_| is_new_link && *overlooked_at > Some(watching.answered_at))
+        {
+            watching.looks_unsent.extend(from.max(self.first)..self.watched_from);
         }
+        watching.unstored_from = unstored_at.map(|at| self.first_asked_after(at - WATCH));
         let loss = |lost, at| Loss { host: info.name.clone(), lost, at };
         if answer.has_kept_watches {
             watching.vouched_at = sent.at;

@@ -83,9 +83,9 @@ fn an_offer_that_finds_no_room_to_wait_is_answered() {
     assert_eq!(rig.hosts[0].released, [Outcome::Later]);
 }
 
-/// An agent's list of the work that it has put off is bounded, and is not in its journal.
+/// An agent's list of the work that it has put off is not in its journal.
 #[test]
-fn late_work_that_a_host_forgets_after_its_watch_is_looked_for() {
+fn late_work_that_an_agent_forgets_in_a_restart_after_its_watch_is_looked_for() {
     let mut rig = Rig::without_wait(4);
     let (entry, trail) = crate::watch::watched(&mut rig);
     rig.run(30_000);
@@ -94,6 +94,7 @@ fn late_work_that_a_host_forgets_after_its_watch_is_looked_for() {
     crate::watch::run_with_rounds(&mut rig, 70);
     let heard = rig.hosts[3].rolls_heard;
     (rig.hosts[3].unstored_ms, rig.hosts[3].overlooked_ms) = (None, Some(rig.now_ms));
+    rig.describe(3, |_| ());
     rig.run(10_000);
     assert_eq!(rig.hosts[3].rolls_heard, heard + 1);
 }
