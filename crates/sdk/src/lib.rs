@@ -32,6 +32,7 @@ mod key;
 mod local;
 #[doc(hidden)]
 pub mod manual;
+mod ownerless;
 mod queue;
 mod quick;
 mod recorder;

@@ -13,6 +13,7 @@ use crate::draft::Draft;
 use crate::fields::{Fields, attribute_len};
 use crate::handle::Handle;
 use crate::local::{Local, Spare};
+use crate::ownerless;
 use crate::recorder::{Reason, Scope};
 use crate::value::{Attributes, Value};
 use crate::visit;
@@ -244,6 +245,12 @@ impl Span {
         }
     }
 
+    /// Whether this is the span that began its visit.
+    #[cfg(feature = "tower")]
+    pub(crate) fn is_top(&self) -> bool {
+        self.context.visit.as_ref().is_some_and(|visit| visit.id == self.context.span)
+    }
+
     #[cfg(feature = "tower")]
     pub(crate) fn has_attribute(&self, key: &str) -> bool {
         self.draft.as_ref().is_some_and(|draft| draft.has_attribute(key))
@@ -293,8 +300,12 @@ fn finish(handle: Handle, draft: Option<Box<Draft>>, end_unix_ns: impl FnOnce(u6
     }
     let now_ns = handle.now();
     let end_unix_ns = end_unix_ns(now_ns);
+    let mut only = handle.into_only();
+    if let Ok((visit, records)) = &mut only {
+        *records = ownerless::declare(visit, *records);
+    }
     Local::with(|local| {
-        match handle.into_only() {
+        match only {
             Ok((visit, records)) => {
                 visit.unlist();
                 draft.finish(&visit, end_unix_ns, Some(visit.ending(records, now_ns)), local);

@@ -14,6 +14,7 @@ use crate::encode::cut;
 use crate::handle::Handle;
 use crate::key::epoch_tag;
 use crate::local::{Local, Spare};
+use crate::ownerless;
 use crate::recorder::Shared;
 use crate::span::{Kind, Span};
 use crate::trail::{self, Echo, Others, Passed};
@@ -29,6 +30,8 @@ pub struct Inbound<'a> {
     consumer: bool,
     /// A queue has pushed the request, so no caller would fire if it hung.
     pub(crate) is_delivery: bool,
+    /// A server layer takes the request.
+    pub(crate) is_layered: bool,
     from_outside: bool,
     /// For late work: the visit that it came from, and its parent span there.
     earlier: Option<(u64, u64)>,
@@ -98,6 +101,10 @@ pub struct Visit {
     signature: AtomicU64,
     /// By `watch`.
     began_ns: u64,
+    /// [`ownerless::count`] as it began.
+    pub earlier_ownerless_calls: u64,
+    /// A server layer began it.
+    pub is_layered: bool,
     pub was_served: AtomicBool,
     /// Other vendors' `tracestate` members, each after a comma.
     pub others: Vec<u8>,
@@ -133,6 +140,8 @@ impl Visit {
             echo: Echo::default(),
             signature: AtomicU64::new(0),
             began_ns: 0,
+            earlier_ownerless_calls: 0,
+            is_layered: false,
             was_served: AtomicBool::new(false),
             others: Vec::new(),
             next: None,
@@ -157,6 +166,7 @@ impl Visit {
         }
         self.passed.clear();
         self.others.clear();
+        (self.earlier_ownerless_calls, self.is_layered) = (ownerless::count(), false);
         (self.is_signed, self.is_stray, *self.signature.get_mut()) = (false, false, 0);
         if std::mem::take(self.was_served.get_mut()) {
             self.served = Mutex::default();
@@ -370,7 +380,7 @@ pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Sp
     let (parent_span, trail) = visit.read(inbound);
     let has_made_id = parent_span == 0 && (inbound.trace.is_zero() || inbound.is_new);
     let id = if has_made_id { first_visit_id(visit.trace) } else { mark_span_id(Local::with(Local::random_id)) };
-    visit.id = id;
+    (visit.id, visit.is_layered) = (id, inbound.is_layered);
     // The record of late work names its earlier visit as the parent, and its span names the parent span.
     let (is_entry, kind, caller, parent_span) = match inbound.earlier {
         Some((earlier, parent_span)) => (false, Kind::Internal, earlier, parent_span),
@@ -399,6 +409,7 @@ pub fn release(handle: Handle, records: u32) {
 
 #[inline(never)]
 fn end(visit: Box<Visit>, records: u32) {
+    let records = ownerless::declare(&visit, records);
     visit.unlist();
     let ending = visit.ending(records, visit.now());
     Local::with(|local| {

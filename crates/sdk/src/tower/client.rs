@@ -20,7 +20,8 @@ use crate::text::only;
 use crate::{Call, Context, Kind, Peer, Route};
 
 /// Records each request as a client span and a call, under the current span or under a [`Context`] in the request's
-/// extensions. Outside a visit it leaves requests alone.
+/// extensions. Outside a visit it leaves a request alone, and gives a gap to each visit that is open in the process,
+/// since any may own the call. `Context::default()` in the extensions says that none does.
 ///
 /// Put it inside any layer that retries or hedges, so that each attempt is a call, and outside any that moves
 /// requests to another task.
@@ -89,6 +90,7 @@ where
     fn call(&mut self, mut request: Request<Out>) -> Self::Future {
         Local::prefetch();
         let parent = request.extensions_mut().remove::<Context>();
+        let is_given = parent.is_some();
         let begin = |name: &str| parent.map_or_else(|| crate::span(name), |parent| parent.span(name));
         let (content_type, service) = (request.headers().get(CONTENT_TYPE), self.settings.service.as_deref());
         let mut exchange = Exchange::new(Side::Client, &request, content_type, service, begin);
@@ -130,6 +132,8 @@ where
                     let _ = request.headers_mut().try_insert(name, value);
                 }
             }
+        } else if !is_given {
+            crate::ownerless::note_call();
         }
         ClientFuture { future: self.inner.call(request), call, exchange, dialled, route: self.settings.route }
     }

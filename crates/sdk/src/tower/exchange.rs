@@ -12,7 +12,7 @@ use backtrail_model::ending::{ENDED_BY_KEY, EndedBy};
 use backtrail_model::grpc;
 use backtrail_model::record::CANCELLED_KEY;
 use bytes::Buf;
-use http::header::CONTENT_LENGTH;
+use http::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode};
 use http_body::{Body, Frame, SizeHint};
 use pin_project_lite::pin_project;
@@ -78,6 +78,7 @@ pub struct Exchange {
     side: Side,
     pub grpc: bool,
     is_head: bool,
+    is_connect: bool,
     /// It stays set after a panic that an outer layer has caught.
     pub is_in_handler: bool,
 }
@@ -118,8 +119,8 @@ impl Exchange {
                 span.attribute("http.route", route);
             }
         }
-        let is_head = request.method() == Method::HEAD;
-        Self { span, scope: tracing::Span::none(), side, grpc, is_head, is_in_handler: false }
+        let (is_head, is_connect) = (request.method() == Method::HEAD, request.method() == Method::CONNECT);
+        Self { span, scope: tracing::Span::none(), side, grpc, is_head, is_connect, is_in_handler: false }
     }
 
     /// Ends the span with an error in place of a response.
@@ -141,13 +142,19 @@ impl Exchange {
         if self.grpc {
             note_grpc_status(&mut span, self.side, response.headers());
         }
-        if response.body().is_end_stream() {
+        let is_served = self.side == Side::Server && span.is_top();
+        let is_empty = response.body().is_end_stream();
+        if is_served && may_be_refused(status, response.headers(), is_empty) {
+            span.abort();
+        }
+        if is_empty {
             span = Span::default();
         }
-        let unannounced = (self.side == Side::Server).then_some(status);
+        let unannounced = is_served.then_some(status);
         // A client's transport reports a short body by itself.
-        let may_fall_short = self.side == Side::Server && !self.is_head && span.is_recording();
-        let promised_bytes = if may_fall_short { promised_bytes(&response).unwrap_or(0) } else { 0 };
+        let has_body = is_served && !is_empty && self.takes_body(status);
+        let promised_bytes = has_body.then(|| promised_bytes(&response)).flatten();
+        let is_midway = has_body && promised_bytes != Some(0) && response.body().size_hint().exact() != Some(0);
         response.map(|body| TracedBody {
             body,
             span,
@@ -156,10 +163,15 @@ impl Exchange {
             unannounced,
             first_sent: None,
             sent_bytes: 0,
-            promised_bytes,
-            is_midway: false,
+            promised_bytes: promised_bytes.unwrap_or(0),
+            is_midway,
             progress: None,
         })
+    }
+
+    fn takes_body(&self, status: StatusCode) -> bool {
+        let is_tunnel = self.is_connect && status.is_success();
+        !(self.is_head || is_tunnel || matches!(status.as_u16(), 100..200 | 204 | 304))
     }
 }
 
@@ -200,10 +212,20 @@ fn note_early_end(span: &mut Span) -> EndedBy {
     }
 }
 
+/// Whether HTTP forbids the head of a response that has no body. A server that refuses any other drops its body unread.
+fn may_be_refused(status: StatusCode, headers: &HeaderMap, is_empty: bool) -> bool {
+    let is_interim = status.is_informational() && status != StatusCode::SWITCHING_PROTOCOLS;
+    is_interim || is_empty && headers.contains_key(TRANSFER_ENCODING) && headers.contains_key(CONTENT_LENGTH)
+}
+
+/// Runs `work` under the span. One that records nothing must not hide the span of an outer layer.
+#[inline(always)]
+pub fn within<T>(span: &mut Span, work: impl FnOnce() -> T) -> T {
+    if span.is_recording() { span.as_current(work) } else { work() }
+}
+
 fn promised_bytes<B>(response: &Response<B>) -> Option<u64> {
-    let has_body = !response.status().is_informational()
-        && ![StatusCode::NO_CONTENT, StatusCode::NOT_MODIFIED].contains(&response.status());
-    response.headers().get(CONTENT_LENGTH).filter(|_| has_body)?.to_str().ok()?.parse().ok()
+    response.headers().get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
 }
 
 /// This span tells the agent that the request has not hung. The SDK itself then watches a response that owes bytes.
@@ -252,7 +274,7 @@ pin_project! {
         sent_bytes: u64,
         // By a server's `Content-Length`.
         promised_bytes: u64,
-        // It has been polled, and has more to give. A body that is never polled may be one that no client asked for.
+        // It has more to give, and either has been polled or is owed to a client.
         is_midway: bool,
         progress: Option<Arc<Progress>>,
     }
@@ -292,7 +314,7 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
 
     fn poll_frame(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
         let mut this = self.project();
-        let polled = this.span.as_current(|| this.scope.in_scope(|| this.body.as_mut().poll_frame(task)));
+        let polled = within(this.span, || this.scope.in_scope(|| this.body.as_mut().poll_frame(task)));
         *this.is_midway = this.body.size_hint().exact() != Some(0);
         let Poll::Ready(frame) = polled else {
             // A body of no fixed length that waits is a stream.

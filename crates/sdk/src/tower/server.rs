@@ -14,15 +14,19 @@ use pin_project_lite::pin_project;
 use tower_layer::Layer;
 use tower_service::Service;
 
-use super::exchange::{Exchange, OTHER, Side, TracedBody};
+use super::exchange::{Exchange, OTHER, Side, TracedBody, within};
 use super::{REPLY_TRAIL, header_value};
 use crate::local::Local;
-use crate::{Inbound, Recorder};
+use crate::w3c::Traceparent;
+use crate::{Inbound, Peer, Recorder, Span, current};
 
 /// Records each request as a visit, and makes its span current for the handler and the response's body.
 ///
 /// The span fails on a 5xx, a gRPC status that is the server's fault, an error or a panic. At an entry, that flags the
 /// trace. A request that is dropped there before its response is flagged as slow.
+///
+/// A request that passes several of these layers has the outermost one's span. A request that a handler gives to a
+/// service in its own process, with no `traceparent`, is a child span.
 #[derive(Clone, Debug)]
 pub struct ServerLayer(Arc<Settings>);
 
@@ -79,7 +83,48 @@ impl ServerLayer {
     }
 }
 
+/// In a request's extensions, it shows that a server layer has taken the request.
+#[derive(Clone)]
+struct Taken;
+
+/// What is current as a layer takes a request.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Around {
+    #[default]
+    Nothing,
+    Request,
+    /// A message, a job, or a span in which the whole server runs.
+    OtherVisit,
+}
+
+impl Around {
+    #[inline]
+    fn now() -> Self {
+        current::with_innermost(|context, _| match &context.visit {
+            None => Self::Nothing,
+            Some(visit) if visit.is_layered => Self::Request,
+            Some(_) => Self::OtherVisit,
+        })
+    }
+}
+
 impl Settings {
+    /// Begins the span of a request that comes while a visit is current.
+    #[cold]
+    fn begin_inside(&self, around: Around, name: &str, inbound: Inbound<'_>, has_parent: bool) -> Span {
+        if has_parent {
+            return self.recorder.visit(name, inbound);
+        }
+        if around == Around::Request {
+            let mut child = current::child(name);
+            child.set_kind(crate::Kind::Server);
+            return child;
+        }
+        // The request may be an outsider's, or the visit's own work. So it has its own trace, and the visit has a gap.
+        drop(crate::current().call(Peer::default()));
+        self.recorder.visit(name, inbound)
+    }
+
     fn tracing_span(&self) -> tracing::Span {
         match self.has_tracing_span {
             #[cfg(feature = "tracing")]
@@ -101,6 +146,19 @@ impl Settings {
         };
         header_value(trail.as_ref()?.as_bytes())
     }
+}
+
+/// An outer layer that wraps a whole router cannot see the route. The result records nothing.
+#[cold]
+fn give_route_to_outer_layer(name: &str, route: Option<&str>) -> Span {
+    crate::with_current(|span| {
+        if let Some(route) =
+            route.filter(|_| span.is_top() && span.has_attribute("url.path") && !span.has_attribute("http.route"))
+        {
+            span.set_name(name).attribute("http.route", route);
+        }
+    });
+    Span::default()
 }
 
 impl<S> Layer<S> for ServerLayer {
@@ -131,19 +189,26 @@ where
         self.inner.poll_ready(task)
     }
 
-    fn call(&mut self, request: Request<In>) -> Self::Future {
+    fn call(&mut self, mut request: Request<In>) -> Self::Future {
         Local::prefetch();
+        let around = Around::now();
+        let is_repeat = request.extensions_mut().insert(Taken).is_some() && around == Around::Request;
         let mut known = Known::default();
         known.find(request.headers());
         let [traceparent, tracestate] = [&known.traceparent, &known.tracestate].map(Option::as_deref);
         let inbound = Inbound::new(traceparent.unwrap_or_default(), tracestate.unwrap_or_default());
         let mut inbound = if self.settings.edge { inbound.from_outside() } else { inbound };
+        inbound.is_layered = true;
         inbound.is_delivery = known.user_agent.is_some_and(|agent| delivery::is_queue(agent.as_bytes()));
         #[cfg(feature = "axum")]
         let route = request.extensions().get().map(axum::extract::MatchedPath::as_str);
         #[cfg(not(feature = "axum"))]
         let route = None;
-        let begin = |name: &str| self.settings.recorder.visit(name, inbound);
+        let begin = |name: &str| match around {
+            Around::Nothing => self.settings.recorder.visit(name, inbound),
+            _ if is_repeat => give_route_to_outer_layer(name, route),
+            _ => self.settings.begin_inside(around, name, inbound, traceparent.and_then(Traceparent::parse).is_some()),
+        };
         let mut exchange = Exchange::new(Side::Server, &request, known.content_type, route, begin);
         if !exchange.grpc {
             // The conventions ask for the scheme that the first client used.
@@ -153,8 +218,10 @@ where
         if let Some(agent) = known.user_agent.and_then(|agent| str::from_utf8(agent.as_bytes()).ok()) {
             exchange.span.attribute("user_agent.original", agent);
         }
-        let future = exchange.span.as_current(|| {
-            exchange.scope = self.settings.tracing_span();
+        let future = within(&mut exchange.span, || {
+            if !is_repeat {
+                exchange.scope = self.settings.tracing_span();
+            }
             exchange.scope.in_scope(|| self.inner.call(request))
         });
         ServerFuture { future, exchange, settings: Arc::clone(&self.settings) }
@@ -220,7 +287,7 @@ where
         Local::prefetch();
         this.exchange.is_in_handler = true;
         let Exchange { span, scope, .. } = &mut *this.exchange;
-        let polled = span.as_current(|| scope.in_scope(|| this.future.poll(task)));
+        let polled = within(span, || scope.in_scope(|| this.future.poll(task)));
         this.exchange.is_in_handler = false;
         let result = ready!(polled);
         let mut response = result.inspect_err(|error| this.exchange.fail(OTHER, error))?;

@@ -4,6 +4,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod listing;
+mod nesting;
 mod requests;
 mod spans;
 mod stops;

@@ -131,8 +131,10 @@ async fn panics_and_broken_streams_fail_the_visit_and_a_cancelled_one_is_slow() 
         ("missing/7", "GET\n", &[]),
         ("hang", "GET /hang\n", &[Class::Slow]),
     ] {
+        let client = Client::builder(TokioExecutor::new()).build_http::<Body>();
+        let url = format!("http://{address}/{path}").parse().unwrap();
         tokio::select! {
-            _ = fetch(ClientLayer::new(), format!("http://{address}/{path}")) => {}
+            _ = async move { client.get(url).await.ok()?.into_body().collect().await.ok() } => {}
             _ = has_started.recv() => {}
         }
         assert_eq!(tree_of(&mut host, 1).await, tree);

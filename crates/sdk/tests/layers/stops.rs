@@ -6,7 +6,7 @@ use std::sync::mpsc;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::Request;
+use axum::http::{Request, Response};
 use axum::routing::get;
 use backtrail_model::ending::Ending;
 use backtrail_sdk::Class;
@@ -104,13 +104,44 @@ async fn a_rust_request_whose_task_its_server_aborts_is_aborted() {
 }
 
 #[tokio::test]
-async fn a_body_is_aborted_only_if_it_is_dropped_midway() {
-    for (frames_read, ending) in [(0, Ending::Answered), (1, Ending::Aborted), (3, Ending::Answered)] {
+async fn a_body_is_aborted_only_if_it_is_dropped_before_its_end() {
+    for (frames_read, ending) in [(0, Ending::Aborted), (1, Ending::Aborted), (3, Ending::Answered)] {
         let mut host = Host::new("host-0");
         let parts = async || Body::from_stream(stream::iter(["first", "last"].map(Ok::<_, String>)));
         let router = Router::new().route("/", get(parts)).layer(ServerLayer::new(host.recorder.clone()));
         let body = router.oneshot(Request::<Body>::default()).await.unwrap().into_body();
         body.into_data_stream().take(frames_read).count().await;
         assert_eq!(host.drain().endings(), [ending]);
+    }
+}
+
+#[tokio::test]
+async fn a_response_that_hyper_refuses_is_no_success_and_one_that_owes_no_body_is() {
+    let (length, chunked) = (("content-length", "5"), ("transfer-encoding", "chunked"));
+    for (method, status, headers, text, ending) in [
+        ("GET", 200, vec![chunked, length], "hello", Ending::Aborted),
+        ("GET", 200, vec![chunked, length], "", Ending::Aborted),
+        ("GET", 200, vec![length, ("content-length", "6")], "hello", Ending::Aborted),
+        ("GET", 200, vec![("content-length", "5.0")], "hello", Ending::Aborted),
+        ("GET", 102, vec![], "hello", Ending::Aborted),
+        ("GET", 102, vec![], "", Ending::Aborted),
+        ("GET", 200, vec![length], "hello", Ending::Answered),
+        ("GET", 200, vec![("content-length", "0")], "hello", Ending::Answered),
+        ("GET", 101, vec![], "hello", Ending::Answered),
+        ("GET", 204, vec![], "hello", Ending::Answered),
+        ("GET", 304, vec![], "hello", Ending::Answered),
+        ("HEAD", 200, vec![length], "hello", Ending::Answered),
+        ("CONNECT", 200, vec![], "hello", Ending::Answered),
+    ] {
+        let (mut host, case) = (Host::new("host-0"), format!("{method} {status} {headers:?} {text}"));
+        let answer = async move || {
+            let head = headers.iter().fold(Response::builder(), |head, &(name, value)| head.header(name, value));
+            let parts = Body::from_stream(stream::iter([Ok::<_, String>(text)]));
+            head.status(status).body(if text.is_empty() { Body::empty() } else { parts }).unwrap()
+        };
+        let mut client = TcpStream::connect(serve(&host, Router::new().fallback(answer)).await).unwrap();
+        write!(client, "{method} / HTTP/1.1\r\nhost: x\r\n\r\n").unwrap();
+        tree_of(&mut host, 1).await;
+        assert_eq!(host.endings(), [ending], "{case}");
     }
 }
