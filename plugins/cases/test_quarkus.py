@@ -28,6 +28,7 @@ WAYS = {
     "short body": (HTTP1, "short", {"failed"}),
     "HTTP/2 short body": (HTTP2, "short", {"failed"}),
     "panic in the body": (Fetch, "break", {"failed"}),
+    "HTTP/2 panic in the body": (HTTP2, "break", {"failed"}),
     "panic in the body of a bare route": (Fetch, "break-route", {"failed"}),
     "closes unanswered": (Fetch, "drop", {"failed"}),
     "resets": (Fetch, "reset", {"failed"}),

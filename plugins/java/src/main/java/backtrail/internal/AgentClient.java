@@ -36,7 +36,12 @@ record AgentClient(String endpoint, String headers) {
     }
 
     /** The endpoint has answered as neither an agent does, nor a proxy whose agent is down. */
-    static final class Stranger extends IOException {
+    static class Stranger extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
+    /** The endpoint will never take the request as it is, as when that is too large for a proxy. */
+    static final class Refused extends Stranger {
         private static final long serialVersionUID = 1;
     }
 
@@ -50,6 +55,10 @@ record AgentClient(String endpoint, String headers) {
             String[] response = new String(socket.getInputStream().readNBytes(1 << 20), UTF_8).split("\r\n\r\n", 2);
             if (response[0].startsWith(" 401", "HTTP/1.0".length())) {
                 throw new Unauthorized();
+            }
+            if (response[0].startsWith(" 413", "HTTP/1.0".length())
+                    || response[0].startsWith(" 400", "HTTP/1.0".length())) {
+                throw new Refused();
             }
             boolean isOk = response[0].startsWith(" 200", "HTTP/1.0".length());
             if (!isOk && !response[0].isEmpty() && !response[0].startsWith(" 5", "HTTP/1.0".length())) {

@@ -96,7 +96,9 @@ final class Headers {
     /** A tracestate header with the trail, and as many other vendors' members as W3C allows. */
     static String writeState(String trail, TraceState inbound) {
         List<String> members = new ArrayList<>();
-        members.add(MEMBER + "=" + trail);
+        if (!trail.isEmpty()) {
+            members.add(MEMBER + "=" + trail);
+        }
         for (String key : otherKeys(vendors(inbound))) {
             members.add(key + "=" + inbound.get(key));
         }

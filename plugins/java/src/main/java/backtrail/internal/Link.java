@@ -42,10 +42,9 @@ final class Link {
     // Only the link's thread uses these. Open visits may still write to a spool that has been given up.
     private final Map<Path, Spool> spools = new HashMap<>();
     private long askAgainNs = System.nanoTime();
+    private long unfitAgainNs = System.nanoTime();
     private String warning = "";
     private boolean hasWarnedOfToken;
-    /** The endpoint may be a Collector, which passes the exporter's spans on. */
-    private boolean isMisdirected;
 
     /**
      * What a process knows of its agent.
@@ -53,14 +52,28 @@ final class Link {
      * @param key the fleet's trail key in hex, or nothing
      * @param outlet takes the lines of new visits
      */
-    record State(String crumb, String key, Outlet outlet) {
+    record State(String crumb, String key, Outlet outlet, Endpoint endpoint) {
         boolean hasMetAgent() {
-            return !crumb.equals(Down.UNKNOWN_CRUMB);
+            return endpoint == Endpoint.AGENT;
         }
 
         boolean delivers() {
             return outlet instanceof Spool || hasMetAgent();
         }
+
+        /** Whether only the exporter's spans can reach an agent. */
+        boolean isStock() {
+            return endpoint == Endpoint.STRANGER && !delivers();
+        }
+    }
+
+    /**
+     * What the endpoint has shown itself to be. A stranger may be a Collector, which passes the exporter's spans on.
+     */
+    enum Endpoint {
+        UNKNOWN,
+        STRANGER,
+        AGENT
     }
 
     /** Waits up to 2 s for the agent's introduction. The link's own notes have this source. */
@@ -70,7 +83,7 @@ final class Link {
         this.source = source;
         express = new Express(agent);
         outbox = new Outbox(express, this::hurry);
-        state = new State(Down.UNKNOWN_CRUMB, "", outbox);
+        state = new State(Down.UNKNOWN_CRUMB, "", outbox, Endpoint.UNKNOWN);
         flush().join(START_SECONDS, TimeUnit.SECONDS);
         thread.scheduleWithFixedDelay(this::flush, INTERVAL_MS, INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -124,24 +137,40 @@ final class Link {
         } catch (IOException error) {
             askAgainNs = System.nanoTime();
             warnOf(error);
-            isMisdirected |= error instanceof AgentClient.Stranger;
-            if (!state.delivers()) {
-                awaitAgent();
+            if (!state.hasMetAgent()) {
+                awaitAgent(error instanceof AgentClient.Stranger ? Endpoint.STRANGER : state.endpoint());
             } else if (error instanceof AgentClient.Unauthorized
                     && !keyInFolder().isEmpty()) {
                 // A revocation replaces both the token and the key.
-                state = new State(state.crumb(), keyInFolder(), state.outlet());
+                state = new State(state.crumb(), keyInFolder(), state.outlet(), state.endpoint());
+            }
+            if (unfit.get() != null && state.outlet() != outbox && System.nanoTime() - unfitAgainNs >= 0) {
+                unfitAgainNs = System.nanoTime() + INTRODUCTION_LIFE_NS;
+                writeUnfit(unfit.get());
             }
             return false;
         }
     }
 
-    /** An agent that has left its key here will read this folder when it is back. A first agent may too. */
-    private void awaitAgent() {
+    /**
+     * Takes from the folder what no introduction has given. An agent that has left its key there reads that folder, now
+     * or when it is back. A first agent may too.
+     */
+    private void awaitAgent(Endpoint endpoint) {
         String key = keyInFolder();
-        if (!isMisdirected || !key.isEmpty()) {
-            state = new State(Down.UNKNOWN_CRUMB, key, outletIn(folder, !key.isEmpty()));
-        } else if (spools.containsKey(folder)) {
+        String crumb = inFolder("crumb", CRUMB);
+        if (state.delivers()) {
+            state = new State(
+                    crumb.isEmpty() ? state.crumb() : crumb,
+                    key.isEmpty() ? state.key() : key,
+                    state.outlet(),
+                    endpoint);
+            return;
+        }
+        boolean mayBeRead = endpoint != Endpoint.STRANGER || !key.isEmpty();
+        Outlet outlet = mayBeRead ? outletIn(folder, !key.isEmpty()) : outbox;
+        state = new State(crumb.isEmpty() || outlet == outbox ? Down.UNKNOWN_CRUMB : crumb, key, outlet, endpoint);
+        if (!mayBeRead && spools.containsKey(folder)) {
             outbox.takeBack();
             try {
                 spools.remove(folder).discard();
@@ -172,7 +201,7 @@ final class Link {
         if (!state.delivers() && spools.containsKey(folder) && spools.get(folder) != outlet) {
             spools.remove(folder).discard();
         }
-        state = new State(crumb, checkedKey(introduction.getOrDefault("trail_key", "")), outlet);
+        state = new State(crumb, checkedKey(introduction.getOrDefault("trail_key", "")), outlet, Endpoint.AGENT);
         String reason = outlet == outbox ? "this process cannot write to " + rings : unfit.get();
         warn(reason == null ? "" : "Backtrail cannot prove traces complete: " + reason);
         if (reason != null) {
@@ -230,8 +259,14 @@ final class Link {
     }
 
     private String keyInFolder() {
+        return inFolder("trail.key", KEY);
+    }
+
+    /** The text of one of the agent's files, or nothing. */
+    private String inFolder(String file, Pattern form) {
         try {
-            return checkedKey(Files.readString(folder.resolve("trail.key")));
+            String text = Files.readString(folder.resolve(file));
+            return form.matcher(text).matches() ? text : "";
         } catch (IOException missing) {
             return "";
         }

@@ -19,6 +19,9 @@ final class Outbox implements Outlet {
 
     private static final int AFTER_FAILURE = 1 << 20;
 
+    /** A proxy may close the connection of a larger request before its refusal can be read. */
+    private static final int MOST_IN_A_POST = 512 << 10;
+
     private final Express express;
     private final Runnable hurry;
     private final List<Unsent> spans = new ArrayList<>();
@@ -174,13 +177,33 @@ final class Outbox implements Outlet {
     /** Posts the lines, and keeps them if that fails. Only one thread may send. */
     void send(Source own, AgentClient agent) throws IOException {
         List<Unsent> waiting = waiting(own);
-        if (waiting.isEmpty()) {
+        if (!waiting.isEmpty()) {
+            sendOldest(waiting, agent);
+        }
+    }
+
+    /** Halves a request that is large or refused. A line that is refused alone is dropped, or it would hold up all. */
+    private void sendOldest(List<Unsent> lines, AgentClient agent) throws IOException {
+        int size = lines.stream().mapToInt(line -> line.span().length).sum();
+        boolean isTaken = (size <= MOST_IN_A_POST || lines.size() == 1) && post(lines, agent);
+        if (!isTaken && lines.size() > 1) {
+            sendOldest(lines.subList(0, lines.size() / 2), agent);
+            sendOldest(lines.subList(lines.size() / 2, lines.size()), agent);
             return;
         }
-        agent.request(AgentClient.EXPORT, requestOf(waiting));
         synchronized (this) {
-            spans.subList(0, waiting.size()).clear();
-            bytes -= waiting.stream().mapToInt(line -> line.span().length).sum();
+            droppedFailures += !isTaken && lines.get(0).failure() != null ? 1 : 0;
+            spans.subList(0, lines.size()).clear();
+            bytes -= size;
+        }
+    }
+
+    private static boolean post(List<Unsent> lines, AgentClient agent) throws IOException {
+        try {
+            agent.request(AgentClient.EXPORT, requestOf(lines));
+            return true;
+        } catch (AgentClient.Refused refused) {
+            return false;
         }
     }
 

@@ -29,9 +29,12 @@ public final class Outcomes {
     private static final Broken SHORT = new Broken("ShortResponse", "the response ended before its Content-Length");
     private static final Broken BROKEN_OFF = new Broken("BrokenResponse", "the server broke the response off");
     private static final AttributeKey<String> ENDED_BY = AttributeKey.stringKey("backtrail.ended_by");
-    /** What Spring, Tomcat, Jetty and Undertow throw at a write to a client that has left. */
-    private static final Pattern CLIENT_HAS_LEFT = Pattern.compile(
-            "^[\\w.]*\\.((AsyncRequestNotUsable|ClientAbort|CloseNow|Eof|ClosedChannel)Exception|IOException: (Broken pipe|Connection reset by peer|Client reset the stream))");
+    /** What only Spring, Tomcat and Jetty throw, at a write to a client that has left. */
+    private static final Pattern CLIENT_HAS_LEFT =
+            Pattern.compile("^[\\w.]*\\.(AsyncRequestNotUsable|ClientAbort|CloseNow|Eof)Exception");
+    /** What Undertow throws then, and so does a write to a callee or to a child process. */
+    private static final Pattern BROKEN_PIPE = Pattern.compile(
+            "^[\\w.]*\\.(ClosedChannelException|IOException: (Broken pipe|Connection reset by peer|Client reset the stream))");
 
     /** The same and more, by type alone, for a connection that is known to be closed. */
     private static final Predicate<String> CLOSED_CONNECTION = Pattern.compile(
@@ -129,14 +132,18 @@ public final class Outcomes {
         if (thrown.getClass().getSimpleName().equals("AsyncRequestTimeoutException")) {
             timedOut(context);
         } else if (hasBegun(request) && !hasClientLeft(thrown)) {
-            fail(request, Broken.by(thrown));
+            if (mayClientHaveLeft(thrown)) {
+                request.brokenPipe = Broken.by(thrown);
+            } else {
+                fail(request, Broken.by(thrown));
+            }
         }
     }
 
     /** Returns whether the error of an asynchronous request is only its client's leaving, and notes that. */
     static boolean noteIfLeft(Context context, Throwable thrown) {
         Place request = Processor.requestIn(context);
-        boolean hasLeft = hasClientLeft(thrown);
+        boolean hasLeft = mayClientHaveLeft(thrown);
         if (hasLeft && request != null) {
             ended(context, Ending.CLIENT);
             request.sentStatus = hasBegun(request) ? null : () -> 0;
@@ -149,12 +156,20 @@ public final class Outcomes {
     }
 
     static boolean hasClientLeft(Throwable thrown) {
+        return hasCause(thrown, CLIENT_HAS_LEFT);
+    }
+
+    static boolean mayClientHaveLeft(Throwable thrown) {
+        return hasClientLeft(thrown) || hasCause(thrown, BROKEN_PIPE);
+    }
+
+    private static boolean hasCause(Throwable thrown, Pattern text) {
         return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
                 .limit(MAX_CAUSES)
                 // The JDK's client gives a closed channel as the cause of a callee's refusal.
                 .takeWhile(cause -> !(cause instanceof ConnectException))
                 .map(Throwable::toString)
-                .anyMatch(CLIENT_HAS_LEFT.asPredicate());
+                .anyMatch(text.asPredicate());
     }
 
     record Judged(Visit.Role role, SpanData span) {}
@@ -165,6 +180,14 @@ public final class Outcomes {
         String ending = ended.failure == null ? endingOf(ended, stock) : null;
         if (Ending.SERVER.equals(ending)) {
             ended.failure = BROKEN_OFF;
+        }
+        if (ending == null && ended.failure == null && ended.brokenPipe != null) {
+            // A server still has its status only if none of its own writes has failed.
+            if (ended.response.status().isPresent()) {
+                ended.failure = ended.brokenPipe;
+            } else {
+                ending = Ending.UNKNOWN;
+            }
         }
         if (ending == null || ended.failure != null) {
             return new Judged(ended.role, withFailure(ended, stock));

@@ -17,12 +17,17 @@ final class Place {
     /** The span itself or its nearest ancestor that takes a request, or null. */
     final Id request;
 
+    /** {@link LostWork#bareCalls} as the span began. */
+    final long earlierBareCalls = LostWork.bareCalls();
+
     /** Null once the watcher has let the span be freed. */
     volatile ReadableSpan span;
     /** Null until a hook has asked for a request's trail. */
     volatile Response response;
     /** A failure that a hook has seen, or null. */
     volatile Outcomes.Broken failure;
+    /** A handler's exception for a closed connection, which may or may not be its client's. It may be null. */
+    volatile Outcomes.Broken brokenPipe;
     /** The {@link Ending} that a hook has reported, or null. */
     volatile String ending;
     /** See {@link Outcomes#askAtEnd}. It may be null. */

@@ -110,7 +110,7 @@ public final class Processor implements SpanProcessor {
                 new MarkedIds(setting(builder, IdGenerator.class).orElse(IdGenerator.random()), processor.link));
         builder.addSpanProcessor(processor);
         current = processor;
-        StartedThreads.watch();
+        LostWork.watch();
         return processor;
     }
 
@@ -218,7 +218,7 @@ public final class Processor implements SpanProcessor {
                 Place added = place(span, origin);
                 added.isInHttpCall |= Calls.isHttpCall(span);
                 PollLoops.noteStart(added);
-                StartedThreads.noteStart(span);
+                LostWork.noteStart(span);
                 places.put(Id.of(span.getSpanContext()), added);
             }
         } catch (Throwable problem) {
@@ -282,7 +282,7 @@ public final class Processor implements SpanProcessor {
     }
 
     /**
-     * Records a call from the span, and returns its tracestate. That is empty for a span that the plug-in has not seen,
+     * Records a call from the span, and returns its tracestate. That is null for a span that the plug-in has not seen,
      * and if there is no call.
      *
      * @param mayBeRead the headers may only be being read. That is so unless an HTTP client's span has yet to make its
@@ -293,13 +293,18 @@ public final class Processor implements SpanProcessor {
             Origin origin = Origin.of(span);
             Place reader = placeOf(span);
             if (origin == null || mayBeRead && (reader == null || !reader.isInHttpCall)) {
-                return "";
+                return null;
             }
             boolean hasOneCall = reader != null
                     && (mayBeRead ? Calls.isHttpCall(reader.liveSpan()) : Calls.isRabbitPublish(reader.liveSpan()));
             int awaited = hasOneCall ? reader.awaitedCall() : 0;
             int number = awaited == 0 ? recordCall(span) : awaited;
             Link.State state = link.state();
+            if (state.isStock()) {
+                // A trail would make its receiver wait for a record that no agent gets. A stock SDK passes its caller's
+                // on.
+                return Headers.writeState(origin.inbound(), span.getTraceState());
+            }
             String trail = Down.parse(origin.inbound()).next(span.getSpanId(), number, state.crumb());
             String signature = state.key().isEmpty()
                     ? Down.parse(origin.inbound()).signature()
@@ -307,7 +312,7 @@ public final class Processor implements SpanProcessor {
             return Headers.writeState(trail + signature, span.getTraceState());
         } catch (Throwable problem) {
             link.countLoss(problem);
-            return "";
+            return null;
         }
     }
 
@@ -318,6 +323,7 @@ public final class Processor implements SpanProcessor {
         }
         ReadableSpan open = caller.liveSpan();
         String dialled = Calls.dialledBy(open);
+        LostWork.noteCall(open);
         synchronized (caller.visit) {
             caller.hasCalled = true;
             caller.dialled = dialled;
@@ -349,6 +355,7 @@ public final class Processor implements SpanProcessor {
             synchronized (ended.visit) {
                 Calls.settle(ended, judged.span(), link.state().crumb());
                 ended.awaited = 0;
+                LostWork.declareDoubt(ended, span);
                 if (isShutDown) {
                     // The SDK has made no span since, and nothing shows whether the application asked for one.
                     ended.visit.countMissingRecord();

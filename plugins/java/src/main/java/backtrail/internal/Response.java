@@ -27,7 +27,7 @@ public interface Response {
         return 0;
     }
 
-    /** The status that was sent, if the server still has it. */
+    /** The status that was sent, if the server shows it and none of its own writes has failed. */
     default OptionalInt status() {
         return OptionalInt.empty();
     }

@@ -50,9 +50,12 @@ final class Sequels {
             open.hasOutcome = true;
         }
         Visit.Role role = outcome == null ? null : EARLY.remove(span);
-        if (outcome == null
-                || error != null && Outcomes.hasClientLeft(error)
-                || !Failure.hasFailed(Failure.words(outcome), StatusCode.UNSET, error != null)) {
+        if (outcome == null || error != null && Outcomes.hasClientLeft(error)) {
+            return;
+        }
+        // Some other connection may have broken, so such an error leaves the judging to the status.
+        boolean hasThrown = error != null && !Outcomes.mayClientHaveLeft(error);
+        if (!Failure.hasFailed(Failure.words(outcome), StatusCode.UNSET, hasThrown)) {
             return;
         }
         if (open != null) {

@@ -124,8 +124,8 @@ public final class TrailPropagator implements TextMapPropagator {
         }
         Processor processor = Processor.current();
         SpanContext span = Span.fromContext(context).getSpanContext();
-        String tracestate = processor == null || setter == null ? "" : processor.call(span, mayBeRead(setter));
-        if (tracestate.isEmpty()) {
+        String tracestate = processor == null || setter == null ? null : processor.call(span, mayBeRead(setter));
+        if (tracestate == null) {
             STOCK.inject(context, carrier, setter);
             return;
         }
@@ -134,6 +134,8 @@ public final class TrailPropagator implements TextMapPropagator {
                 "traceparent",
                 "00-" + span.getTraceId() + "-" + span.getSpanId() + "-"
                         + span.getTraceFlags().asHex());
-        setter.set(carrier, "tracestate", tracestate);
+        if (!tracestate.isEmpty()) {
+            setter.set(carrier, "tracestate", tracestate);
+        }
     }
 }

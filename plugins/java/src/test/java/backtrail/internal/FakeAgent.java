@@ -28,6 +28,8 @@ final class FakeAgent implements AutoCloseable {
     final List<TracesData> posts = new CopyOnWriteArrayList<>();
     volatile Path folder;
     volatile boolean refuses;
+    volatile boolean isCollector;
+    volatile int mostBytes = Integer.MAX_VALUE;
     volatile String authorization;
     final AtomicInteger unauthorized = new AtomicInteger();
 
@@ -49,6 +51,10 @@ final class FakeAgent implements AutoCloseable {
                 && !authorization.equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
             unauthorized.incrementAndGet();
             exchange.sendResponseHeaders(401, -1);
+            return;
+        }
+        if (isCollector || request.length > mostBytes) {
+            exchange.sendResponseHeaders(isCollector ? 404 : 413, -1);
             return;
         }
         boolean isRefused = refuses && request.length > 0;

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class OutcomesTest {
     @Test
     void aCalleeThatRefusesIsNoClientThatHasLeft() {
-        assertTrue(Outcomes.hasClientLeft(new IOException(new ClosedChannelException())));
-        assertFalse(Outcomes.hasClientLeft(new ConnectException().initCause(new ClosedChannelException())));
+        assertTrue(Outcomes.mayClientHaveLeft(new IOException(new ClosedChannelException())));
+        assertFalse(Outcomes.mayClientHaveLeft(new ConnectException().initCause(new ClosedChannelException())));
     }
 }

@@ -43,10 +43,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.AfterEach;
@@ -355,6 +357,73 @@ class PluginTest {
             calls.add(agent.find("call request").size());
         }
         assertEquals(List.of(0, 0, 1, 1, 2), calls);
+    }
+
+    @Test
+    void aThreadsThreadStillKnowsTheRequestThatMadeIt() throws Exception {
+        start(Map.of());
+        Span request = span(SpanKind.SERVER);
+        FutureTask<Thread> make =
+                new FutureTask<>(() -> new Thread(() -> span(SpanKind.INTERNAL).end()));
+        Context.root().with(request).wrap(() -> new Thread(make)).call().start();
+        request.end();
+        make.get().start();
+        make.get().join();
+        assertEquals(1, agent.find("call request").size());
+    }
+
+    @Test
+    void aCallWithNoContextGivesOneGapToEachRequestThatMayOwnIt() throws Exception {
+        start(Map.of());
+        Span earlier = span(SpanKind.SERVER);
+        Span job = span(SpanKind.INTERNAL);
+        calling(child(job, "has an owner")).end();
+        job.end();
+        earlier.end();
+        List<Span> owners = List.of(span(SpanKind.SERVER), span(SpanKind.CONSUMER));
+        List.of(calling(span(SpanKind.CLIENT)), calling(span(SpanKind.CLIENT))).forEach(Span::end);
+        Span later = span(SpanKind.SERVER);
+        owners.forEach(Span::end);
+        later.end();
+        List<Integer> gaps = new ArrayList<>();
+        for (Span span : List.of(earlier, owners.get(0), owners.get(1), later)) {
+            gaps.add(agent.find("call request " + span.getSpanContext().getSpanId())
+                    .size());
+        }
+        assertEquals(List.of(0, 1, 1, 0), gaps);
+        assertEquals(5, agent.find("call request").size());
+    }
+
+    @Test
+    void aBrokenPipeAmidAResponseIsTheClientsOnlyIfItsConnectionShowsThat() {
+        start(Map.of());
+        List<String> endings = new ArrayList<>();
+        for (String server : List.of("sound", "left", "silent")) {
+            Span request = span(SpanKind.SERVER);
+            Context context = Context.root().with(request);
+            Replies.prepare(context, new Response() {
+                @Override
+                public boolean hasBegun() {
+                    return true;
+                }
+
+                @Override
+                public String ending() {
+                    return server.equals("left") ? Ending.CLIENT : null;
+                }
+
+                @Override
+                public OptionalInt status() {
+                    return server.equals("sound") ? OptionalInt.of(200) : OptionalInt.empty();
+                }
+            });
+            Outcomes.caught(context, new IllegalStateException(new IOException("Broken pipe")));
+            SpanData judged = Outcomes.judge(Processor.requestIn(context), ((ReadableSpan) request).toSpanData())
+                    .span();
+            endings.add(judged.getAttributes().get(AttributeKey.stringKey("backtrail.ended_by")));
+            request.end();
+        }
+        assertEquals(List.of(Ending.SERVER, Ending.CLIENT, Ending.UNKNOWN), endings);
     }
 
     @Test
