@@ -11,12 +11,11 @@
 | a layer's request | has passed a layer, as a mark in its extensions shows | no second span. The outer span gets the route if it lacks one |
 | a layer's request | has no `traceparent` | a child span |
 | any other visit | has no `traceparent` | its own trace, and the current visit gets an unanswered call |
+| nothing, as behind tower's `Buffer` | has passed a layer, and has no `traceparent` | its own trace, and it counts as [a call with no owner](../calls-with-no-owner.md) |
 | any visit | has a `traceparent` | a visit of that trace, as before |
 
 Two simpler rules failed on paper. A child span for the same request would take the handler's `with_current(..).fail(..)`, which then fires nothing. A child under any visit would put every request of a server that runs in a `main` span into one trace.
 
 **Cost.** One insertion into each request's extensions.
 
-**Still open.** A layer that moves the request to another task between the two, as tower's `Buffer` does, hides the outer visit.
-
-**Tests.** `crates/sdk/tests/layers/nesting.rs`.
+**Tests.** `crates/sdk/tests/layers/nesting.rs`, and `a_request_that_changes_its_task_between_two_layers_leaves_a_gap`.

@@ -23,7 +23,7 @@ pub fn count() -> u64 {
 pub fn note_call() {
     if CALLS.0.fetch_add(1, Ordering::Relaxed) == 0 {
         tracing::warn!(
-            "a call through Backtrail's client layer has no context, so each open request gets a gap; \
+            "a request through one of Backtrail's layers has lost its context, so each open request gets a gap; \
              spawn its task with `.in_span(current())`"
         );
     }

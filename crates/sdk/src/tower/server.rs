@@ -192,10 +192,16 @@ where
     fn call(&mut self, mut request: Request<In>) -> Self::Future {
         Local::prefetch();
         let around = Around::now();
-        let is_repeat = request.extensions_mut().insert(Taken).is_some() && around == Around::Request;
+        let was_taken = request.extensions_mut().insert(Taken).is_some();
+        let is_repeat = was_taken && around == Around::Request;
         let mut known = Known::default();
         known.find(request.headers());
         let [traceparent, tracestate] = [&known.traceparent, &known.tracestate].map(Option::as_deref);
+        let has_parent = || traceparent.and_then(Traceparent::parse).is_some();
+        if was_taken && around == Around::Nothing && !has_parent() {
+            // A layer in between has moved the request to another task, and its work will begin a second trace.
+            crate::ownerless::note_call();
+        }
         let inbound = Inbound::new(traceparent.unwrap_or_default(), tracestate.unwrap_or_default());
         let mut inbound = if self.settings.edge { inbound.from_outside() } else { inbound };
         inbound.is_layered = true;
@@ -207,7 +213,7 @@ where
         let begin = |name: &str| match around {
             Around::Nothing => self.settings.recorder.visit(name, inbound),
             _ if is_repeat => give_route_to_outer_layer(name, route),
-            _ => self.settings.begin_inside(around, name, inbound, traceparent.and_then(Traceparent::parse).is_some()),
+            _ => self.settings.begin_inside(around, name, inbound, has_parent()),
         };
         let mut exchange = Exchange::new(Side::Server, &request, known.content_type, route, begin);
         if !exchange.grpc {

@@ -95,6 +95,18 @@ public class QuarkusService {
     }
 
     @GET
+    @Path("break-stream")
+    @Produces(MediaType.TEXT_PLAIN)
+    public Multi<String> brokenStream() {
+        return stream().map(tick -> {
+            if (tick > 0) {
+                throw new IllegalStateException("out of parcels");
+            }
+            return ".";
+        });
+    }
+
+    @GET
     @Path("endless")
     public StreamingOutput endless() {
         return body -> {

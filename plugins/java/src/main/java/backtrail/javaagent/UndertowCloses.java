@@ -34,10 +34,11 @@ public final class UndertowCloses {
 
     private static void report(Context request, Object exchange, boolean wasOpen) throws ReflectiveOperationException {
         if (isCalledBy(WRITER)) {
-            // A write also fails on a socket that a stopping server has closed.
+            // A stopping worker closes each socket before it tells the connection, which till then seems open.
+            boolean isStopping = (Boolean) call(call(call(exchange, "getConnection"), "getWorker"), "isShutdown");
             int status = (Integer) call(exchange, "getStatusCode");
             Hooks.ASK_AT_END.accept(request, () -> status);
-            Hooks.ENDED.accept(request, wasOpen ? Ending.CLIENT : Ending.UNKNOWN);
+            Hooks.ENDED.accept(request, !wasOpen ? Ending.UNKNOWN : isStopping ? Ending.SERVER : Ending.CLIENT);
         } else if (wasOpen && Span.current().getSpanContext().isValid()) {
             // A handler closes it, which may be another request's.
             Hooks.DROPPED.accept(request);

@@ -45,6 +45,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.Timer;
+import java.util.TimerTask;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -392,6 +394,33 @@ class PluginTest {
         }
         assertEquals(List.of(0, 1, 1, 0), gaps);
         assertEquals(5, agent.find("call request").size());
+    }
+
+    @Test
+    void aTimersCallAfterItsRequest() throws Exception {
+        start(Map.of());
+        Timer timer = new Timer(true);
+        FutureTask<Void> call =
+                new FutureTask<>(() -> calling(span(SpanKind.CLIENT)).end(), null);
+        Span request = span(SpanKind.SERVER);
+        request.end();
+        TimerTask task = new TimerTask() {
+            @Override
+            public void run() {
+                call.run();
+            }
+        };
+        Context.root().with(request).wrap(() -> timer.schedule(task, 0)).run();
+        call.get();
+        timer.cancel();
+        String gap = "call request " + request.getSpanContext().getSpanId();
+        knownIssue(
+                "a_java_timers_call_after_its_request_leaves_a_gap",
+                !agent.find(gap).isEmpty());
+    }
+
+    private static void knownIssue(String name, boolean holds) {
+        assertFalse(holds, name + " now passes; make it an ordinary test");
     }
 
     @Test
