@@ -5,7 +5,7 @@
 //	client := &http.Client{Transport: backtrail.Transport(nil)}
 //	server := &http.Server{Handler: backtrail.Handler(mux)}
 //
-// Build with -overlay "$(go run backtrail/overlay)", so that no server or client of net/http goes unseen.
+// Build with the overlay that backtrail/overlay prepares, so that no server or client of net/http goes unseen.
 // Package backtrail/btgrpc has the same for gRPC. docs/java-and-go.md is the manual.
 package backtrail
 

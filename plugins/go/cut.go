@@ -42,7 +42,7 @@ func (r *response) isCut() bool {
 	case r.cause != nil:
 		return r.cause() != nil
 	}
-	return served.WasCancelledByServer(r.ctx)
+	return served.WasCancelledByServer(r.ctx, r.exchange)
 }
 
 // causeOfCut must wait until the handler is over, since it may use the writer.

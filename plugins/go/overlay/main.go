@@ -1,6 +1,7 @@
 // Overlay prepares the plug-in's hooks for this toolchain's net/http, time and runtime, and prints the file that go build's -overlay takes.
 //
-//	go build -overlay "$(go run backtrail/overlay)"
+//	overlay=$(GOOS= GOARCH= go run backtrail/overlay || echo failed)
+//	go build -overlay "$overlay"
 package main
 
 import (
@@ -19,11 +20,25 @@ import (
 //go:embed hooks.go.txt
 var hooks string
 
+//go:embed causes.go.txt
+var causes string
+
+//go:embed streams.go.txt
+var streams string
+
 //go:embed marks.go.txt
 var marks string
 
 //go:embed timers.go.txt
 var timers string
+
+// Go 1.26 has HTTP/2 in one file of net/http, where each name has a prefix. From 1.27 on it is a package.
+const (
+	bundle    = "net/http/h2_bundle.go"
+	unbundled = "net/http/internal/http2/"
+)
+
+var unbundle = strings.NewReplacer("package http\n", "package http2\n", "http2", "").Replace
 
 // patch puts text after the one place in a file that has the anchor. None adds a line, so stack traces stay true.
 type patch struct{ file, anchor, text string }
@@ -40,14 +55,14 @@ var patches = []patch{
 	{"net/http/server.go", "func (cr *connReader) handleReadErrorLocked(", "err error) { cr.backtrailNote(err); cr.backtrailReadError(err) }; func (cr *connReader) backtrailReadError("},
 	{"net/http/server.go", "w.c.werr = err", "; w.c.backtrailCut.note(err)"},
 	{"net/http/server.go", "\t\tw.finishRequest()", "; w.backtrailEnd.tell(c.werr)"},
-	{"net/http/h2_bundle.go", "type http2serverConn struct {", "backtrailCut backtrailCause;"},
-	{"net/http/h2_bundle.go", "type http2stream struct {", "backtrailCut backtrailCause; backtrailEnd backtrailEnd;"},
-	{"net/http/h2_bundle.go", "|| http2isClosedConnError(err)\n\t\tif clientGone {", "sc.backtrailCut.note(err);"},
-	{"net/http/h2_bundle.go", "\tdefault:\n\t\tif res.err != nil {", "sc.backtrailCut.note(err);"},
-	{"net/http/h2_bundle.go", "sc.writingFrameAsync = false\n\n\tif res.err != nil {", "sc.backtrailCut.note(res.err);"},
-	{"net/http/h2_bundle.go", "http2ConnectionError(http2ErrCodeProtocol))\n\t}\n\tif st != nil {", "st.backtrailCut.note(backtrailReset);"},
-	{"net/http/h2_bundle.go", "func (sc *http2serverConn) closeStream(st *http2stream, err error) {", "st.backtrailNote(err);"},
-	{"net/http/h2_bundle.go", "\trws.handlerDone = true\n\t", "rws.stream.backtrailEnd.tell(w.FlushError()) // In place of "},
+	{bundle, "type http2serverConn struct {", "backtrailCut backtrailCause;"},
+	{bundle, "type http2stream struct {", "backtrailCut backtrailCause; backtrailEnd backtrailEnd;"},
+	{bundle, "|| http2isClosedConnError(err)\n\t\tif clientGone {", "sc.backtrailCut.note(err);"},
+	{bundle, "\tdefault:\n\t\tif res.err != nil {", "sc.backtrailCut.note(err);"},
+	{bundle, "sc.writingFrameAsync = false\n\n\tif res.err != nil {", "sc.backtrailCut.note(res.err);"},
+	{bundle, "http2ConnectionError(http2ErrCodeProtocol))\n\t}\n\tif st != nil {", "st.backtrailCut.note(backtrailReset);"},
+	{bundle, "func (sc *http2serverConn) closeStream(st *http2stream, err error) {", "st.backtrailNote(err);"},
+	{bundle, "\trws.handlerDone = true\n\t", "rws.stream.backtrailEnd.tell(w.FlushError()) // In place of "},
 	{"runtime/runtime2.go", "labels          unsafe.Pointer", "; backtrailMark unsafe.Pointer; backtrailGivers backtrailGivers; backtrailIsMute bool"},
 	{"runtime/proc.go", "\tgp.labels = nil", "; gp.backtrailMark, gp.backtrailGivers, gp.backtrailIsMute = nil, backtrailGivers{}, false"},
 	{"runtime/proc.go", "newg.labels = mp.curg.labels", "; newg.backtrailInherit(mp.curg)"},
@@ -99,8 +114,20 @@ func prepare() (string, error) {
 }
 
 func patched(source string) (map[string]string, error) {
-	files := map[string]string{"net/http/backtrail.go": hooks, "runtime/backtrail.go": marks, "time/backtrail.go": timers}
+	files := map[string]string{
+		"net/http/backtrail.go": hooks, "net/http/backtrail_causes.go": causes, "runtime/backtrail.go": marks, "time/backtrail.go": timers,
+	}
+	_, err := os.Stat(filepath.Join(source, bundle))
+	isBundled := err == nil
+	if isBundled {
+		files["net/http/backtrail_streams.go"] = streams
+	} else {
+		files[unbundled+"backtrail_causes.go"], files[unbundled+"backtrail_streams.go"] = unbundle(causes), unbundle(streams)
+	}
 	for _, p := range patches {
+		if p.file == bundle && !isBundled {
+			p = patch{unbundled + "server.go", unbundle(p.anchor), unbundle(p.text)}
+		}
 		if files[p.file] == "" {
 			text, err := os.ReadFile(filepath.Join(source, p.file))
 			if err != nil {

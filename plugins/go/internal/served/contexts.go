@@ -15,8 +15,8 @@ func Server(ctx context.Context) *http.Server {
 }
 
 // WasCancelledByServer reports whether the HTTP server itself has cancelled the request, as it does when the connection
-// or stream ends. A middleware or a BaseContext can cancel it too, and that cuts nothing.
-func WasCancelledByServer(ctx context.Context) bool {
+// or stream ends. A middleware or a BaseContext can cancel it too, and that cuts nothing. The exchange may be nil.
+func WasCancelledByServer(ctx context.Context, exchange Exchange) bool {
 	if ctx.Err() == nil {
 		return false
 	}
@@ -29,6 +29,10 @@ func WasCancelledByServer(ctx context.Context) bool {
 			own = ctx
 		}
 		ctx = outer
+	}
+	if stream, isHTTP2 := exchange.(*http2); isHTTP2 {
+		// From Go 1.27 on, that one is the connection's.
+		own = stream.ctx
 	}
 	return errors.Is(own.Err(), context.Canceled) && (ctx == nil || ctx.Err() == nil)
 }
