@@ -65,6 +65,7 @@ const writers = {
   },
   short: (response) => response.writeHead(200, { "content-length": 2 }).end("."),
   break: (response) => response.write(".", () => response.destroy(new Error("out of parcels"))),
+  restate: (response) => void (response.writeHead(500).end().statusCode = 200),
   stall: (response) => response.writeHead(200),
   timeout: (response) => response.setTimeout(1),
 };

@@ -92,6 +92,8 @@ WAYS = {
     "200": Way(Fetch, "ok", SERVED),
     "404": Way(Fetch, "missing", SERVED),
     "500": Way(Fetch, "fail", FAILED),
+    # The other servers keep the status that they have sent.
+    "500 that is then set to 200": Way(Fetch, "restate", FAILED, {"node"}),
     "200 after the span's end": Way(Fetch, "end/ok", SERVED, HOOKED & CAN_END),
     "500 after the span's end": Way(Fetch, "end/fail", FAILED, HOOKED & CAN_END),
     "panic after the span's end": Way(Fetch, "end/panic", FAILED, HOOKED & CAN_END),

@@ -237,6 +237,18 @@ def test_a_go_build_with_no_overlay_fires_and_vouches_only_if_it_wraps_all(tmp_p
         assert trace.stored["class"] == "error"
 
 
+@pytest.mark.parametrize("language", each("node", "python"))
+def test_a_plug_in_that_misses_work_says_so_though_its_endpoint_is_no_agent(tmp_path, outside, language):
+    settings = {"OTEL_EXPORTER_OTLP_ENDPOINT": f"http://{outside}/api", "OTEL_PROPAGATORS": "baggage"}
+    with (
+        closing(Fleet(tmp_path, 1, NO_WAIT)) as fleet,
+        closing(Service(fleet, 0, "peer", COMMANDS["rust"])) as peer,
+        closing(Service(fleet, 0, "unfit", COMMANDS[language], **settings)),
+    ):
+        trace = wait_for(lambda: fleet.first(get(f"{peer}/fail")), lambda trace: not trace.is_complete)
+        assert (trace.gaps, "lacks tracecontext" in str(trace.stored["gaps"])) == ({"unverified"}, True)
+
+
 @pytest.mark.xdist_group("java")
 @pytest.mark.parametrize("make", ["netty", "undertow", "jetty", "armeria", "grizzly"])
 def test_other_java_servers_pass_no_copied_trail_on(running, make):

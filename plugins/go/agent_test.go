@@ -36,8 +36,10 @@ type fakeAgent struct {
 	provider *Provider
 	tracer   trace.Tracer
 	refuses  atomic.Bool
-	mu       sync.Mutex
-	posted   []*pb.Span
+	// mostBytes is a proxy's limit on a post, or zero.
+	mostBytes atomic.Int64
+	mu        sync.Mutex
+	posted    []*pb.Span
 }
 
 func start(t *testing.T, options ...sdktrace.TracerProviderOption) *fakeAgent {
@@ -107,6 +109,10 @@ func (a *fakeAgent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		var stat syscall.Stat_t
 		_ = syscall.Stat(a.folder, &stat)
 		fmt.Fprintf(w, `{"crumb": "AVasUEJtEjRW", "rings": %q, "rings_id": "%d:%d", "trail_key": "%032d"}`, a.folder, stat.Dev, stat.Ino, 7)
+		return
+	}
+	if most := a.mostBytes.Load(); most > 0 && r.ContentLength > most && !a.refuses.Load() {
+		w.WriteHeader(http.StatusRequestEntityTooLarge)
 		return
 	}
 	var data pb.TracesData

@@ -12,8 +12,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/contrib/instrumentation/google.golang.org/grpc/otelgrpc"
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/codes"
+	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
 	pb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/grpc"
@@ -94,23 +96,45 @@ func TestAGRPCStreamIsUndecidedIfItsConnectionEnds(t *testing.T) {
 	}
 }
 
-type ending struct {
+// careless ends its call's span, injects into its response, and fails.
+type careless struct {
 	health.UnimplementedHealthServer
 }
 
-func (e ending) Check(ctx context.Context, request *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
+func (c careless) Check(ctx context.Context, request *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
 	defer trace.SpanFromContext(ctx).End()
-	return e.UnimplementedHealthServer.Check(ctx, request)
+	injected := propagation.MapCarrier{}
+	Propagator().Inject(ctx, injected)
+	grpc.SetTrailer(ctx, metadata.New(injected))
+	return c.UnimplementedHealthServer.Check(ctx, request)
 }
 
-func TestAGRPCCallHasItsStatusThoughItsHandlerHasEndedItsSpan(t *testing.T) {
-	agent, rpc, listener := start(t), grpc.NewServer(btgrpc.ServerOptions()...), httptest.NewUnstartedServer(nil).Listener
-	health.RegisterHealthServer(rpc, ending{})
+// askCareless returns the call's span and the response's trailer.
+func askCareless(t *testing.T, options func() []grpc.ServerOption) (span string, trailer metadata.MD) {
+	agent, rpc, listener := start(t), grpc.NewServer(options()...), httptest.NewUnstartedServer(nil).Listener
+	health.RegisterHealthServer(rpc, careless{})
 	go rpc.Serve(listener)
 	defer rpc.Stop()
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	defer connection.Close()
-	health.NewHealthClient(connection).Check(t.Context(), &health.HealthCheckRequest{})
-	assert.Regexp(t, `rpc.grpc.status_code"\s+value:{int_value:12}`, agent.last().String())
+	health.NewHealthClient(connection).Check(t.Context(), &health.HealthCheckRequest{}, grpc.Trailer(&trailer))
+	return agent.last().String(), trailer
+}
+
+func withBTGRPC() []grpc.ServerOption { return btgrpc.ServerOptions() }
+
+func TestAGRPCCallHasItsStatusThoughItsHandlerHasEndedItsSpan(t *testing.T) {
+	span, _ := askCareless(t, withBTGRPC)
+	assert.Regexp(t, `rpc.grpc.status_code"\s+value:{int_value:12}`, span)
+}
+
+func TestKnownIssueOfAnEndedSpanUnderOtelgrpcAlone(t *testing.T) {
+	span, _ := askCareless(t, func() []grpc.ServerOption { return []grpc.ServerOption{grpc.StatsHandler(otelgrpc.NewServerHandler())} })
+	knownIssue("a_call_fails_under_otelgrpc_alone_though_its_handler_has_ended_its_span", t, strings.Contains(span, "status_code"))
+}
+
+func TestKnownIssueOfAnInjectIntoMetadata(t *testing.T) {
+	_, trailer := askCareless(t, withBTGRPC)
+	knownIssue("an_inject_into_a_grpc_response_gives_no_trail_away", t, len(trailer["tracestate"]) == 0)
 }

@@ -119,6 +119,8 @@ impl Crumb {
 
 /// The file, beside the rings, in which the agent leaves the [`TrailKey`] in hex.
 pub const KEY_FILE: &str = "trail.key";
+/// The file there that has the text of the agent's [`Crumb`], for a plug-in whose endpoint is not the agent.
+pub const CRUMB_FILE: &str = "crumb";
 
 /// Shows that a trail was written inside the fleet. It is shorter than a crumb, so a reader of crumbs passes over it.
 pub type Signature = [u8; 8];

@@ -106,3 +106,8 @@ impl Relay {
 fn note(own: u32, trace: String, stamp: String) -> Buffer {
     plugin::note(&origin(own), trace_id(&trace).unwrap_or_default(), &stamp).into()
 }
+
+#[napi(catch_unwind)]
+fn report_unfit(own: u32, folder: String, reason: String) -> Result<()> {
+    Ok(plugin::report_unfit(Path::new(&folder), &origin(own), &reason)?)
+}

@@ -8,6 +8,7 @@ mod conventions;
 mod outlet;
 mod place;
 mod relay;
+mod unfit;
 mod visit;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -25,6 +26,7 @@ pub use conventions::{STAMP_KEY, dialled, grpc_code, has_failed, takes_request};
 pub use outlet::{Origin, Outlet, Scope};
 pub use place::{Caller, Fault, Ids, Marks, Place, Role, Start, Trail};
 pub use relay::{Line, Relay, note};
+pub use unfit::report_unfit;
 pub use visit::{FindOutlet, Visit};
 
 pub fn unix_ns() -> u64 {

@@ -98,18 +98,28 @@ pub fn note(origin: &Origin, trace: TraceId, stamp: &str) -> Vec<u8> {
 }
 
 fn request(source: &Source, trace: TraceId, span: Option<&[u8]>, stamp: &str) -> Vec<u8> {
+    let span = stamped(trace, span.unwrap_or(&message(&[(2, &[0xff; 8])])), stamp);
+    message(&[(1, &resource_spans(source, Some(&span)))])
+}
+
+/// `span` is OTLP without the trace's ID.
+pub(crate) fn stamped(trace: TraceId, span: &[u8], stamp: &str) -> Vec<u8> {
     let mut stamped = message(&[(1, &trace.0)]);
-    stamped.extend(span.unwrap_or(&message(&[(2, &[0xff; 8])])));
+    stamped.extend(span);
     for pair in proto::repeated(&encode_resource(&[(STAMP_KEY, stamp.into())]), field::RESOURCE_ATTRIBUTES) {
         write_field(&mut stamped, field::SPAN_ATTRIBUTES, Value::Bytes(pair));
     }
-    let scope_spans = message(&[(1, &source.scope), (2, &stamped), (3, source.scope_schema_url.as_bytes())]);
-    let resource_spans =
-        message(&[(1, &source.resource), (2, &scope_spans), (3, source.resource_schema_url.as_bytes())]);
-    message(&[(1, &resource_spans)])
+    stamped
 }
 
-fn message(fields: &[(u32, &[u8])]) -> Vec<u8> {
+pub(crate) fn resource_spans(source: &Source, span: Option<&[u8]>) -> Vec<u8> {
+    let mut scope_spans = message(&[(1, &source.scope)]);
+    span.inspect(|span| write_field(&mut scope_spans, 2, Value::Bytes(span)));
+    write_field(&mut scope_spans, 3, Value::Bytes(source.scope_schema_url.as_bytes()));
+    message(&[(1, &source.resource), (2, &scope_spans), (3, source.resource_schema_url.as_bytes())])
+}
+
+pub(crate) fn message(fields: &[(u32, &[u8])]) -> Vec<u8> {
     let mut message = Vec::new();
     fields.iter().for_each(|&(number, bytes)| write_field(&mut message, number, Value::Bytes(bytes)));
     message

@@ -1,5 +1,6 @@
 //! Starting spans. The plug-in puts these two methods in the place of each SDK tracer's own.
 
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use backtrail_plugin::{Ids, Origin, Scope, Start, TraceId, Trail, lock, new_trace_id, unix_ns};
@@ -404,6 +405,10 @@ impl Tracer {
     ) -> PyResult<Object<'py>> {
         let options = Options::new(name, [context, None, None, None, start_time, None], true, true);
         Self::start(tracer, &Options { is_hidden: true, ..options })
+    }
+
+    fn report_unfit(&self, py: Python<'_>, folder: PathBuf, reason: &str) -> PyResult<()> {
+        Ok(backtrail_plugin::report_unfit(&folder, &*self.fresh_origin(py)?, reason)?)
     }
 
     /// An OTLP request of one span that only carries `stamp`.

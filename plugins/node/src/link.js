@@ -46,6 +46,7 @@ class Link {
   // While the agent is down, failures wait for the timer like the rest.
   #outbox = new Outbox(() => this.#introductionExpires > 0 && queueMicrotask(() => this.flush()));
   #introductionExpires = 0;
+  #unfitDue = 0;
   #vouches = true;
   #warning = "";
   /** @type {Promise<void> | undefined} */
@@ -127,7 +128,20 @@ class Link {
     this.#vouches = !this.#vouches;
     if (this.#vouches) return;
     this.#writeHeartbeat();
+    if (this.#introductionExpires === 0) this.#reportUnfit();
     void this.flush();
+  }
+
+  /** No agent answers at the endpoint, which may be a Collector's. One may still read the folder. */
+  #reportUnfit() {
+    if (performance.now() < this.#unfitDue || (this.#vouches && this.#hooks.seesCalls())) return;
+    this.#unfitDue = performance.now() + INTRODUCTION_LIFE_MS;
+    const reason = this.#vouches ? "OTEL_PROPAGATORS lacks tracecontext" : "a child, a thread or a tracer provider does work that the plug-in cannot follow";
+    try {
+      native.reportUnfit(this.#hooks.origin, this.#folder, reason);
+    } catch {
+      // The folder is not this user's to write in, or is full. The next tick tries again.
+    }
   }
 
   #writeHeartbeat() {
@@ -177,6 +191,7 @@ class Link {
       for (const line of this.#ring ? [] : [this.#outbox.hotline, this.#outbox.overflow]) await line.keepOpen(this.address);
     } catch (error) {
       this.#introductionExpires = 0;
+      this.#reportUnfit();
       if (agent.isStrangers(error)) {
         this.#noteStranger();
         if (!this.#introduction) this.#isCollector ||= await agent.takesExports(this.address, error);

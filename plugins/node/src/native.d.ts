@@ -27,6 +27,8 @@ export class Relay {
 }
 
 export function note(own: number, traceId: string, stamp: string): Buffer;
+/** Makes the host `unverified` through the agent's folder. Repeat it once a second. */
+export function reportUnfit(own: number, folder: string, reason: string): void;
 export function newTraceId(): string;
 /** So many IDs, end to end. */
 export function newSpanIds(count: number): string;

@@ -17,6 +17,7 @@ const native = require("./native.js");
  * @typedef {object} Interruption
  * @property {string} [error] The type of the error with which this server failed the request.
  * @property {string} [message]
+ * @property {number} [status] The HTTP status that was sent, if that is the failure.
  * @property {Side} [endedBy] Who was seen to end the response early. The agent judges that.
  * @property {boolean} [hasBegun] The response had begun by then.
  */
@@ -24,6 +25,7 @@ const native = require("./native.js");
 // The gRPC codes that a client also makes up when it has had no answer.
 const GRPC_UNANSWERED = [1, 4, 13, 14];
 const DATABASE_KEYS = ["db.system.name", "db.system"];
+const STATUS_KEYS = ["http.response.status_code", "http.status_code"];
 const CLIENT_LEFT = /^(ECONNRESET|EPIPE|ETIMEDOUT|HPE_|ERR_HTTP_REQUEST_TIMEOUT)/;
 
 /**
@@ -65,7 +67,9 @@ function isAnswered(span) {
  */
 function httpFailure(exchange) {
   const { socket, response, body } = exchange;
-  if (response.headersSent && response.statusCode >= 500) return { error: String(response.statusCode), message: "the server answered with an error" };
+  // A handler may change `statusCode` after the head has left.
+  const status = response.headersSent ? Number(Object(response)._header?.slice(9, 12) ?? response.statusCode) : 0;
+  if (status >= 500) return { error: String(status), message: "the server answered with an error", status };
   if (body?.isShort) return { error: "ERR_HTTP_CONTENT_LENGTH_MISMATCH", endedBy: "server" };
   if (body instanceof StreamResponse) {
     const { endedBy, hasBegun, grpcCode } = body;
@@ -115,9 +119,10 @@ function interruption(span, exchange) {
  * @param {Interruption} interruption
  * @returns {ReadableSpan}
  */
-function amended(span, { error, message = "the server broke off its response" }) {
+function amended(span, { error, message = "the server broke off its response", status }) {
   if (!error) return span;
-  return Object.assign(Object.create(span), { attributes: { ...span.attributes, "error.type": error }, status: { code: SpanStatusCode.ERROR, message } });
+  const sent = Object.fromEntries(STATUS_KEYS.filter((key) => status && key in span.attributes).map((key) => [key, status]));
+  return Object.assign(Object.create(span), { attributes: { ...span.attributes, ...sent, "error.type": error }, status: { code: SpanStatusCode.ERROR, message } });
 }
 
 /**

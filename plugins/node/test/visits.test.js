@@ -2,8 +2,9 @@
 // When a visit begins and ends, and what the agent is told of one that stays open.
 const assert = require("node:assert/strict");
 const { test } = require("node:test");
-const { ROOT_CONTEXT, SpanKind, context, propagation } = require("@opentelemetry/api");
+const { ROOT_CONTEXT, SpanKind, context, propagation, trace } = require("@opentelemetry/api");
 const { runAlone, runUntil, stampOf } = require("./agent.js");
+const { knownIssue } = require("./known-issue.js");
 const { HEADERS, INNER_VISIT, exchange, outline, outlines, recorded, running, stamps, tracer, under, visitOf } = require("./sdk.js");
 
 test("only a request that stays open after its response began is marked as a stream", async () => {
@@ -147,4 +148,16 @@ test("a request that stays open tells its route once", async () => {
   });
   assert.deepEqual([naming().map((span) => span.name), outlines().at(-1)], [["GET /poll"], ["entry", "end 2"]]);
   assert.equal(running.exporter.getFinishedSpans().length, 1);
+});
+
+knownIssue("a_queued_node_jobs_call_is_in_its_trace_or_leaves_a_gap", "the request's visit shows nothing of its job's call", async (t, issue) => {
+  const jobs = [];
+  const timer = setInterval(() => jobs.shift()?.(), 1);
+  t.after(() => clearInterval(timer));
+  let traceId;
+  await exchange((_, response) => {
+    traceId = trace.getActiveSpan().spanContext().traceId;
+    jobs.push(() => fetch(`http://${running.address}`).then((answer) => answer.text()).then((text) => response.end(text)));
+  });
+  if (!recorded().some((span, place) => span.traceId === traceId && stamps()[place].includes("\ncall "))) throw issue;
 });

@@ -40,6 +40,12 @@ def stamps(agent):
     return [span["attributes"][0]["value"]["stringValue"] for span in agent.spans]
 
 
+def test_a_process_looks_after_its_requests_though_no_agent_answers(sdk, agent):
+    agent.up, looks = False, Mock()
+    Link(agent.address, sdk.processor._tracer, Mock(), looks).flush()
+    looks.assert_called_once()
+
+
 def test_a_log_handler_and_a_span_processor_may_flush(sdk, agent, monkeypatch):
     flushed = []
     link = Link(agent.address, sdk.processor._tracer, Mock(), lambda: flushed.append(link.flush()))

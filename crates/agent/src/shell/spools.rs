@@ -146,7 +146,7 @@ impl Spools {
         self.is_unsettled = true;
         let mut may_open_later = false;
         let entries = fs::read_dir(&self.folder)?;
-        if let Err(error) = folder::prepare(&self.folder, self.key) {
+        if let Err(error) = folder::prepare(&self.folder, self.key, agent.crumb()) {
             throttled!(warn, %error, "cannot leave the key for trails in the rings' folder, or make its files private");
         }
         for entry in entries {

@@ -40,6 +40,8 @@ var (
 	errToken        = errors.New("401 Unauthorized; put its token in OTEL_EXPORTER_OTLP_HEADERS, as Authorization=Bearer%20TOKEN")
 	// errStranger is for an answer that neither an agent gives, nor a proxy whose agent is down.
 	errStranger = errors.New("not a Backtrail agent")
+	// errRefused is for a post that would never be taken as it is, such as one that is too large for a proxy.
+	errRefused = errors.New("the request is refused")
 )
 
 // State is what a process knows of its agent.
@@ -50,6 +52,8 @@ type State struct {
 	Outlet Outlet
 	// Delivers says that there is a spool, or that an agent has answered.
 	Delivers bool
+	// IsStock says that the process has no spool and its endpoint is no agent, so only its exporter's spans can arrive.
+	IsStock bool
 }
 
 // Link is the way to the agent: a spool if this process can reach the agent's folder, and otherwise OTLP.
@@ -73,6 +77,9 @@ type Link struct {
 	hasWarnedOfToken bool
 	// isMisdirected says that the endpoint may be a Collector, which passes the exporter's spans on.
 	isMisdirected bool
+	hasMetAgent   bool
+	// unfitAt is when the spool was last told that the process is unfit, with no agent at the endpoint.
+	unfitAt time.Time
 }
 
 // Connect asks for the agent's introduction, and waits 2 s at most. The link's own notes have this source.
@@ -141,16 +148,20 @@ func (link *Link) Flush(ctx context.Context) (err error) {
 	} else {
 		link.warn("no Backtrail agent answers at " + link.url + "; still trying")
 	}
-	if state := *link.State(); state.Crumb == trail.UnknownCrumb && state.Outlet == link.outbox {
+	if state := *link.State(); !link.hasMetAgent {
 		link.awaitAgent(state)
 	} else if state.Key = link.keyInFolder(); state.Key != nil && errors.Is(err, errToken) {
 		// A revocation replaces both the token and the key.
 		link.state.Store(&state)
 	}
-	if link.State().Outlet != link.outbox {
-		return nil
+	if link.State().Outlet == link.outbox {
+		return err
 	}
-	return err
+	if reason := link.unfit.Load(); reason != nil && time.Since(link.unfitAt) >= introductionLife {
+		link.unfitAt = time.Now()
+		link.writeUnfit(*reason)
+	}
+	return nil
 }
 
 func (link *Link) meetAgent(ctx context.Context) error {
@@ -173,7 +184,8 @@ func (link *Link) meetAgent(ctx context.Context) error {
 			reachable = folder
 		}
 	}
-	link.attach(State{Crumb: introduction.Crumb, Key: parseKey(introduction.Key)}, reachable)
+	link.attach(State{Crumb: introduction.Crumb, Key: parseKey(introduction.Key), Delivers: true}, reachable)
+	link.hasMetAgent = true
 	if link.State().Outlet == link.outbox {
 		// A failure that was posted while the spool was being made would mark the host as having an exporter.
 		link.outbox.express.address.Store(&address)
@@ -193,12 +205,17 @@ func (link *Link) meetAgent(ctx context.Context) error {
 
 // awaitAgent is for a process that no agent has answered. Its lines must outlast it all the same.
 func (link *Link) awaitAgent(state State) {
-	if state.Key = link.keyInFolder(); state.Key != nil {
-		// An agent has left its folder here, and will read that when it is back.
-		link.attach(state, link.folder)
+	if key := link.keyInFolder(); key != nil {
+		// An agent has its folder here. It may be down, or the endpoint may be a Collector's.
+		link.attach(State{Crumb: cmp.Or(link.crumbInFolder(), state.Crumb), Key: key}, link.folder)
+		return
+	}
+	if state.Outlet != link.outbox {
 		return
 	}
 	if link.isMisdirected {
+		state.IsStock = true
+		link.state.Store(&state)
 		link.removeMirrorUnless(nil)
 		return
 	}
@@ -215,7 +232,7 @@ func (link *Link) awaitAgent(state State) {
 
 // attach publishes the state, with a spool in the folder if one can be had.
 func (link *Link) attach(state State, folder string) {
-	state.Outlet, state.Delivers = link.outbox, state.Crumb != trail.UnknownCrumb
+	state.Outlet = link.outbox
 	if link.spools[link.folder] != nil && identify(folder) != "" && identify(folder) == identify(link.folder) {
 		// One folder may have two paths.
 		folder = link.folder
@@ -226,12 +243,13 @@ func (link *Link) attach(state State, folder string) {
 	}
 	if found := link.spools[folder]; found != nil && found.maintain() == nil {
 		state.Outlet, state.Delivers = found, true
-		if link.State().Crumb == trail.UnknownCrumb {
+		if !link.hasMetAgent {
 			link.outbox.handOver(found)
 		}
 	} else {
 		link.outbox.takeBack()
 	}
+	state.IsStock = !state.Delivers && link.isMisdirected
 	link.removeMirrorUnless(state.Outlet)
 	link.state.Store(&state)
 }
@@ -259,6 +277,9 @@ func (link *Link) request(ctx context.Context, method, path string, body []byte)
 	}
 	if response.StatusCode != http.StatusOK && response.StatusCode < http.StatusInternalServerError && method == http.MethodGet {
 		return nil, errStranger
+	}
+	if response.StatusCode == http.StatusBadRequest || response.StatusCode == http.StatusRequestEntityTooLarge {
+		return nil, errRefused
 	}
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s %s answered %s", method, request.URL, response.Status)
@@ -315,6 +336,12 @@ func (link *Link) unlockAndWarn() {
 func (link *Link) keyInFolder() trail.Key {
 	digits, _ := os.ReadFile(filepath.Join(link.folder, "trail.key"))
 	return parseKey(string(digits))
+}
+
+// crumbInFolder returns nothing under an agent older than 0.9.0.
+func (link *Link) crumbInFolder() string {
+	crumb, _ := os.ReadFile(filepath.Join(link.folder, "crumb"))
+	return string(crumbPattern.Find(crumb))
 }
 
 func parseKey(digits string) trail.Key {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -145,20 +146,37 @@ func (o *outbox) add(line unsent) {
 
 // send posts the lines, and keeps them if that fails. Only one send may run at a time.
 func (o *outbox) send(own *otlp.Source, post func(request []byte) error) error {
-	lines, bytes := o.waiting(own)
+	return o.sendOldest(o.waiting(own), post)
+}
+
+// sendOldest halves a request that is refused. It drops a line that is refused alone, since that would hold up all others.
+func (o *outbox) sendOldest(lines []unsent, post func(request []byte) error) error {
 	if len(lines) == 0 {
 		return nil
 	}
-	if err := post(requestOf(lines)); err != nil {
+	err := post(requestOf(lines))
+	if err != nil && !errors.Is(err, errRefused) {
 		return err
+	}
+	if half := len(lines) / 2; err != nil && half > 0 {
+		if err := o.sendOldest(lines[:half], post); err != nil {
+			return err
+		}
+		return o.sendOldest(lines[half:], post)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.lines, o.bytes = slices.Clone(o.lines[len(lines):]), o.bytes-bytes
+	if err != nil && lines[0].rest.Entry != nil {
+		o.droppedFailures++
+	}
+	for _, line := range lines {
+		o.bytes -= len(line.span)
+	}
+	o.lines = slices.Clone(o.lines[len(lines):])
 	return nil
 }
 
-func (o *outbox) waiting(own *otlp.Source) (lines []unsent, bytes int) {
+func (o *outbox) waiting(own *otlp.Source) []unsent {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.droppedFailures > 0 {
@@ -168,5 +186,5 @@ func (o *outbox) waiting(own *otlp.Source) (lines []unsent, bytes int) {
 		o.add(unsent{source: own, span: otlp.AppendNote(nil, id, "", fmt.Append(nil, "dropped ", o.droppedFailures))})
 		o.droppedFailures = 0
 	}
-	return o.lines, o.bytes
+	return o.lines
 }

@@ -107,6 +107,17 @@ func (stock Propagator) Inject(ctx context.Context, carrier propagation.TextMapC
 		return
 	}
 	state := p.Link.State()
+	if state.IsStock {
+		// A trail would make its receiver wait for a call's record that no agent gets. A stock SDK passes its caller's on.
+		others := span.TraceState().Delete(trail.Member)
+		if inbound := from.inbound.Text + from.inbound.Unchecked(); inbound != "" {
+			others = trail.WithMember(others, inbound)
+		}
+		if others.Len() > 0 {
+			carrier.Set("tracestate", others.String())
+		}
+		return
+	}
 	next := from.inbound.Next(span.SpanID(), p.call(caller, span, carrier), state.Crumb, cmp.Or(state.Key.Sign(span.TraceID()), from.inbound.Unchecked()))
 	carrier.Set("tracestate", trail.WriteState(next, span.TraceState()))
 	switch {

@@ -72,9 +72,9 @@ class Link:
     """One process's link. A forked child makes its own from its parent's."""
 
     def __init__(
-        self, address: str, tracer: Tracer, hub: Hub, on_agent: Callable[[], bool], parent: "Link | None" = None
+        self, address: str, tracer: Tracer, hub: Hub, on_look: Callable[[], bool], parent: "Link | None" = None
     ) -> None:
-        """`on_agent` is called whenever the agent has introduced itself, and says whether visits are being counted."""
+        """`on_look` is called about once a second, and says whether visits are being counted."""
         self.pid = os.getpid()
         #: The agent's crumb and the fleet's key for trails, once the agent has answered.
         self._introduction: tuple[str, str] | None = parent._introduction if parent else None
@@ -86,7 +86,7 @@ class Link:
         self.copy_stamp = "copy"
         #: The outlet in the agent's folder.
         self.ring: Outlet | None = None
-        self._address, self._tracer, self._hub, self._on_agent = address, tracer, hub, on_agent
+        self._address, self._tracer, self._hub, self._on_look = address, tracer, hub, on_look
         self._folder = Path(os.environ.get("BACKTRAIL_DATA_DIR") or "/dev/shm/backtrail", "rings").absolute()
         self._headers = {**agent_headers(), "Content-Type": "application/x-protobuf"}
         # By this the agent notices the death of a process that lacks its folder.
@@ -98,7 +98,7 @@ class Link:
         #: The ring of a folder that was taken for the agent's before any had answered, and is not.
         self._stray: tuple[Outlet, Relay] | None = None
         self._attaching = threading.RLock()
-        self._introduction_expires = 0.0
+        self._introduction_expires = self._lone_look_due = 0.0
         self._misfits_told = 0
         self._warning = ""
         self._sending = threading.Lock()
@@ -238,6 +238,23 @@ class Link:
                 self._warn(_UNAUTHORIZED, self._address)
             else:
                 self._warn("No Backtrail agent answers at %s; still trying: %r", self._address, error)
+            self._look_alone()
+
+    def has_met_agent(self) -> bool:
+        return self._introduction is not None
+
+    def _look_alone(self) -> None:
+        """No agent answers at the endpoint, which may be a Collector's. One may still read the folder."""
+        if time.monotonic() < self._lone_look_due and len(misfits) == self._misfits_told:
+            return
+        self._lone_look_due, self._misfits_told = time.monotonic() + _INTRODUCTION_LIFE_S, len(misfits)
+        with contextlib.suppress(OSError, ValueError, LookupError, TypeError):
+            reason = "" if self._on_look() else "OTEL_PROPAGATORS lacks tracecontext"
+            reason = f"the plug-in does not know this version of {min(misfits)}" if misfits else reason
+            if reason:
+                self._tracer.report_unfit(self._folder, reason)
+            if self.ring:
+                self.ring.maintain()
 
     def _meet_agent(self) -> None:
         agent = json.loads(self._request("GET", "/api/v1/crumb", None))
@@ -251,7 +268,7 @@ class Link:
             if guessed and guessed is not self.ring:
                 self._withdraw(guessed)
         self._introduction_expires = time.monotonic() + _INTRODUCTION_LIFE_S
-        self._misfits_told, is_counting = len(misfits), self._on_agent()
+        self._misfits_told, is_counting = len(misfits), self._on_look()
         self._hub.forget()
         if self._misfits_told or not (is_counting and self.ring):
             self.outbox.write(self._tracer.note(_HEARTBEAT_TRACE, f"1 1 note {Outbox.delay_ms}\n."))

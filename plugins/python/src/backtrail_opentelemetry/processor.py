@@ -54,7 +54,7 @@ class Processor(SpanProcessor):
         self._start_link(None)
 
     def _start_link(self, parent: Link | None) -> None:
-        self._link = Link(self._address, self._tracer, self.hub, self._on_agent, parent)
+        self._link = Link(self._address, self._tracer, self.hub, self._on_look, parent)
         # Only this lets another greenlet run, and every greenlet passes a lock that predates gevent.
         self._link.start()
         self._park_exporters()
@@ -70,8 +70,8 @@ class Processor(SpanProcessor):
         self._running += 1
         self.link().restart()
 
-    def _on_agent(self) -> bool:
-        for dispatcher in self._dispatchers:
+    def _on_look(self) -> bool:
+        for dispatcher in self._dispatchers if self._link.has_met_agent() else ():
             exporters.skip_copies(dispatcher, self._address)
         self.catch_up()
         return self._propagates_w3c()

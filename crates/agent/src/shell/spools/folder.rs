@@ -1,39 +1,47 @@
 //! What the agent provides in the folder that it shares with the applications.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use backtrail_model::trail::{KEY_FILE, TrailKey};
+use backtrail_model::Crumb;
+use backtrail_model::trail::{CRUMB_FILE, KEY_FILE, TrailKey};
 use rustix::fs::{Mode, XattrFlags};
 
-/// Leaves the key for trails there, for every user who may record, and keeps those users from each other's files.
-pub fn prepare(folder: &Path, key: TrailKey) -> io::Result<()> {
+/// Leaves the key and the crumb there, for every user who may record, and keeps those users from each other's files.
+pub fn prepare(folder: &Path, key: TrailKey, crumb: Crumb) -> io::Result<()> {
     let found = fs::metadata(folder)?;
     let is_shared = Mode::from_raw_mode(found.mode()).contains(Mode::SGID);
-    let path = folder.join(KEY_FILE);
-    // Whoever may write in the folder may read the key.
+    // A plug-in that finds the key looks for the crumb.
+    let crumb = leave(&folder.join(CRUMB_FILE), &crumb.to_text(), &found, is_shared);
+    leave(&folder.join(KEY_FILE), key.to_string().as_bytes(), &found, is_shared)?;
+    if is_shared { keep_private(folder).and(crumb) } else { crumb }
+}
+
+/// `found` is the folder's.
+fn leave(path: &Path, text: &[u8], found: &Metadata, is_shared: bool) -> io::Result<()> {
+    // Whoever may write in the folder may read the file.
     let mode = 0o600 | (found.mode() & 0o022) << 1;
     let owner = if effective_user() == 0 { found.uid() } else { effective_user() };
     // Another user may have put anything at that path, such as a pipe.
-    let is_ours = fs::symlink_metadata(&path).is_ok_and(|file| {
+    let is_ours = fs::symlink_metadata(path).is_ok_and(|file| {
         let has_group = !is_shared || file.gid() == found.gid();
         file.is_file() && [owner, effective_user()].contains(&file.uid()) && file.mode() & 0o777 == mode && has_group
     });
-    if !is_ours || backtrail_ring::trail_key(folder) != Some(key) {
+    if !is_ours || !fs::read(path).is_ok_and(|old| old == text) {
         let unfinished = path.with_extension("key-draft");
         let _ = fs::remove_file(&unfinished);
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(&unfinished)?;
-        write!(file, "{key}")?;
+        file.write_all(text)?;
         // The list that it has inherited would shut out the group. It has none before the first `keep_private`.
         let _ = rustix::fs::fremovexattr(&file, "system.posix_acl_access");
         file.set_permissions(Permissions::from_mode(mode))?;
-        // A root agent that may not give files away still leaves the key for the group.
+        // A root agent that may not give files away still leaves the file for the group.
         let _ = std::os::unix::fs::fchown(&file, Some(owner), None);
         fs::rename(unfinished, path)?;
     }
-    if is_shared { keep_private(folder) } else { Ok(()) }
+    Ok(())
 }
 
 /// Gives new files an access list that opens them to their owner and this agent, and not to the folder's group.

@@ -7,7 +7,7 @@ use std::os::unix::net::UnixListener;
 use std::process::{Command, Stdio};
 use std::sync::{RwLock, RwLockReadGuard};
 
-use backtrail_model::trail::KEY_FILE;
+use backtrail_model::trail::{CRUMB_FILE, KEY_FILE};
 use backtrail_model::{ClusterKey, Epoch, HostId, RefusalReason, Ticket, Trigger, TriggerId, proto};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 
@@ -113,10 +113,10 @@ fn a_process_that_died_mid_line_while_no_agent_ran_fires_a_crash_for_its_open_vi
     let mut host = Host::start(folder.path());
     assert_eq!(host.drain(), (1, 0));
     assert_eq!([1, 2].map(|trace| host.agent.is_pinned(trace.into())), [false, true]);
-    assert_eq!(
-        Vec::from_iter(fs::read_dir(folder.path()).unwrap().map(|entry| entry.unwrap().file_name())),
-        [KEY_FILE]
-    );
+    let mut left = Vec::from_iter(fs::read_dir(folder.path()).unwrap().map(|entry| entry.unwrap().file_name()));
+    left.sort();
+    assert_eq!(left, [CRUMB_FILE, KEY_FILE]);
+    assert_eq!(fs::read(folder.path().join(CRUMB_FILE)).unwrap(), host.agent.crumb().to_text());
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn a_death_fires_for_a_plug_ins_visit_that_has_been_quiet_since_its_pool_was_los
     drop(plugin);
     assert_eq!(host.drain(), (1, 0));
     assert!(host.agent.is_pinned(1.into()));
-    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1, "only the key is left");
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2, "only the key and the crumb are left");
 }
 
 #[test]
