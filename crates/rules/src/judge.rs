@@ -331,6 +331,32 @@ impl Judge {
         Some(Cause { threshold_ns: Some(threshold_ns), ..self.cause(SLOW_RULE, span, source) })
     }
 
+    /// Whether [`Self::judge_by_file`] can fire for a span record with these flags.
+    pub fn file_applies_to(&self, flags: u8) -> bool {
+        let may_be_pushed = self.has_push_tables() && flags & (flag::TOP | flag::ENTRY) == flag::TOP;
+        flags & flag::AUTOMATIC != 0 && (may_be_pushed || self.rules.iter().any(|rule| rule.applies_to(flags)))
+    }
+
+    /// Judges by the `[[rule]]` and `[[push]]` tables alone a span that came before them. It is not counted again.
+    pub fn judge_by_file(&mut self, header: &Header, span: &[u8], source: &Source) -> Option<(Class, Cause)> {
+        let (head, has_failed) = (SpanHead::scan(span), Ending::of(header.flags, span) == Ending::Failed);
+        let is_call = header.flags & (flag::TOP | flag::ENTRY) == flag::TOP && head.parent != 0;
+        if has_failed
+            && is_call
+            && self.is_pushed_to(&source.service, head.name)
+            && !self.rules.ignores_span(BuiltIn::Failed, span, head.name, source)
+        {
+            return Some((Class::Error, self.cause(FAILED_RULE, span, source)));
+        }
+        let rule = self.rules.iter().filter(|rule| !rule.is_baseline()).find(|rule| {
+            rule.may_match(header, source)
+                && rule.failed.is_none_or(|wanted| wanted == has_failed)
+                && rule.matches(span, &head, source)
+        })?;
+        let (class, name, threshold_ns) = (rule.class(), rule.name.clone(), rule.min_duration_ns);
+        Some((class, Cause { threshold_ns, ..self.cause(&name, span, source) }))
+    }
+
     /// `shown` is the span's name as it may leave the host, if that is known.
     fn time_request<'a>(
         &mut self,

@@ -1,13 +1,18 @@
 //! A host that has never heard the fleet's rules does not know what it may send.
 //!
 //! It joins the fleet, pins and answers, but its triggers and records wait until a coordinator that has reached the store gives it
-//! those rules, or says that there are none. Whenever the rules change, the causes of the waiting triggers are redacted again.
+//! those rules, or says that there are none. The spans that came meanwhile are then judged by those rules.
+//! Whenever the rules change, the causes of the waiting triggers are redacted again.
 
-use backtrail_model::{Cause, TraceId};
+use std::collections::BTreeMap;
+
+use backtrail_model::record::Record;
+use backtrail_model::{Cause, Class, TraceId};
 use backtrail_rules::{Redactor, Rules};
 
 use super::Agent;
 use super::pin::Pin;
+use super::templates::span_of;
 
 /// A new link's offers wait this long for its `Welcome`, which comes with any rules that were set while the host was away.
 const WELCOME_MS: u64 = 300;
@@ -38,8 +43,32 @@ impl Agent {
     pub fn take_fleets_rules(&mut self, rules: Rules) {
         self.set_rules(rules);
         if std::mem::take(&mut self.links.awaits_rules) {
+            self.judge_earlier_spans();
             self.pins.touch_all();
             self.commit();
+        }
+    }
+
+    /// Each trace gets one trigger, unless it has one of that class already.
+    fn judge_earlier_spans(&mut self) {
+        if !self.judge.file_applies_to(u8::MAX) && !self.judge.has_push_tables() {
+            return;
+        }
+        let (pool, mut met) = (&mut self.pool, BTreeMap::<TraceId, (Class, Cause, Vec<u8>)>::new());
+        pool.log.scan(&pool.memory, 0..=u64::MAX, |Record { header, body }, came_ms| {
+            if self.judge.file_applies_to(header.flags)
+                && let Some(held) = self.sources.named(header.source, came_ms)
+                && let Some(span) = span_of(&self.templates, body)
+                && let Some((class, cause)) = self.judge.judge_by_file(&header, &span, &held.source)
+                && met.get(&header.trace).is_none_or(|&(earlier, ..)| earlier < class)
+            {
+                met.insert(header.trace, (class, cause, self.judge.redactor().message_for_label(&span)));
+            }
+        });
+        for (trace, (class, cause, message)) in met {
+            if !(if class == Class::Error { self.has_fired_as_error(trace) } else { self.has_fired(trace) }) {
+                self.fire(trace, class, self.now.unix_us, cause, &message);
+            }
         }
     }
 

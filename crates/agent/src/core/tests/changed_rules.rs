@@ -43,6 +43,19 @@ fn a_new_host_sends_no_label_and_no_span_until_it_has_the_fleets_rules() {
 }
 
 #[test]
+fn a_new_host_judges_its_earlier_spans_by_the_fleets_rules_once() {
+    let inner = "[[rule]]\nname = 'inner'\nspans = 'any'\nfailed = true";
+    for (rules, fired) in [(inner, 3), ("[[push]]\noperation = 'quote'", 3), ("# None", 2)] {
+        let mut rig = new_host_with_a_failure();
+        let call = super::relays::quote(2, 2, 7, &[("http.status_code", "500")]);
+        rig.record(&[record(3, 1, REQUEST & !backtrail_model::record::flag::ENTRY, Body::Span(&call))]);
+        assert_eq!(rig.counts(Class::Error).fired, 2);
+        (0..2).for_each(|_| rig.agent.take_fleets_rules(Rules::parse(rules).unwrap()));
+        assert_eq!(rig.counts(Class::Error).fired, fired, "{rules}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "KNOWN ISSUE: the service's name has left the host")]
 fn known_issue_a_new_host_names_no_service_until_it_has_the_fleets_rules() {
     let mut rig = new_host_with_a_failure();
