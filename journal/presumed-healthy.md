@@ -27,3 +27,28 @@ The topmost span's own trigger judges its duration, so such a slow trigger is pr
 ## The cost
 
 A small fleet behind an ingress passes 2% by the allowance alone. The lab's scenarios therefore report presumed traces apart, and hold them to the allowance.
+`storm-stock --hosts 12 --rps 40 --seconds 14 --seed 1` stored 12.0% of its healthy requests as presumed, and 2.8% for other reasons. `storm-mixed` stored 6.9% and 1.5%. Neither was run again at full size.
+
+## Why other fleets store over 2%
+
+A tester's three fleets stored 3.1, 3.4 and 6.0% of their healthy requests. One run of four Python services had six shapes of request at 20 a second each, and a quarter of each survived an error. These shares were stored after the first 30 s:
+
+| The request | As `error` | As `undecided` | As `slow` |
+| --- | --- | --- | --- |
+| begins at a gateway | 0 | 0 | 1.1% |
+| comes through an ingress to an entry | 0 | 6.2%, and 19.3% were refused | 1.4% |
+| reaches an operation that is called from both sides, from inside | 0 | 0 | 0.9% |
+| reaches that operation from outside | 23.5% | 0 | 0.9% |
+| comes from outside, after a deploy has removed its gateway | 23.5% | 0 | 1.5% |
+| has a queue's consumer | 0 | 0 | 3.0% |
+
+So the share is about 1.2% for each request or message in a trace, since each has a threshold of its own. To that come all survived errors of outside requests to an operation that the fleet has called in the last five minutes.
+Those leave the same spans as a request whose gateway died. Presuming them would bound them by the allowance, but would refuse failures that are stored today, so I left them.
+
+## Histories
+
+Two histories of nine hosts, six of them stock, ran under kills of applications, machines and coordinators, with 5,100 requests. Every failed request that had been exported was stored or counted, apart from those that the checker excuses for a fault on their host.
+
+- One inner error had been neither stored nor refused in each earlier run of one seed. Its own call showed success, and its caller had failed for another reason. It is now presumed.
+- One such trigger is not listed in its trace, which was stored as slow. A presumed error does not change the class of a trace that is kept anyway.
+- The checker called 76 traces' `crashed` doubts untrue. Each had an outside parent, and a loss 60 to 135 s before it. In a fleet with a stock SDK, that parent may be a span that the SDK dropped, so nothing dates the request. The checker allows only 61 s.

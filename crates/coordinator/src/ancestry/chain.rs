@@ -244,6 +244,30 @@ mod tests {
         }
     }
 
+    /// Span 2 has come from an ingress, and its operation is also called from inside the fleet.
+    #[test]
+    #[should_panic(expected = "KNOWN ISSUE: its caller may have died")]
+    fn known_issue_an_outside_request_to_an_inner_operation_is_not_stored_for_an_error_that_it_survived() {
+        let steps =
+            [(1, 2, SAW_FAILURE), (2, LOST, WELL)].map(|(id, parent, marks)| Step { id, parent, marks, ended: 0 });
+        let chain = chain_of(Outline { steps: steps.into(), ..Outline::default() }, Some(Class::Error), 0, true);
+        assert_eq!(chain.health, Health::Healthy, "KNOWN ISSUE: its caller may have died");
+    }
+
+    /// The call failed at once, and nobody awaited it.
+    #[test]
+    #[should_panic(expected = "KNOWN ISSUE: both leave the same spans")]
+    fn known_issue_a_failed_call_that_nobody_awaited_is_told_from_a_survived_error() {
+        let steps = [(1, 2, SAW_FAILURE, 5), (2, 0, WELL, 9)].map(|(id, parent, marks, ended)| Step {
+            id,
+            parent,
+            marks,
+            ended,
+        });
+        let chain = chain_of(Outline { steps: steps.into(), ..Outline::default() }, Some(Class::Error), 4, true);
+        assert_ne!(chain.health, Health::Healthy, "KNOWN ISSUE: both leave the same spans");
+    }
+
     #[test]
     fn only_the_span_just_below_a_devices_call_enters_the_fleet() {
         const CLICK: u8 = UNAWAITED | DEVICE;

@@ -1,7 +1,7 @@
 //! Whether a stock SDK's request counts among the fleet's entries.
 
 use backtrail_model::proto::{Value, write_field};
-use backtrail_model::record::LOOSE_VISIT;
+use backtrail_model::record::{LOOSE_VISIT, flag};
 use backtrail_wire::ancestry::{Finding, Health, Position, Suspect, ToHost, span_key};
 
 use super::rates::{counted, report_of};
@@ -71,4 +71,17 @@ fn a_browsers_own_span_is_no_request_of_the_fleets() {
     let click = [exported(1, CLIENT, 0, 40, &[])];
     let report = report_of(|rig| export_as(rig, "shop", ("telemetry.sdk.language", "webjs"), &click));
     assert_eq!(counted(&report), [(1, 0), (0, 0)]);
+}
+
+/// A stock SDK has called it, and so has sent no trail.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: it passes for an entry")]
+fn known_issue_a_plug_in_that_a_stock_sdk_calls_is_no_entry() {
+    let report = report_of(|rig| {
+        rig.raise_version();
+        rig.record(&[record(1, 1, EXPORTED & !flag::REPEATABLE, Body::Span(&quote(2, SERVER, PARENT, &[])))]);
+        rig.find_all(Health::Healthy, Position::Inner);
+    });
+    assert_eq!(counted(&report)[0], (1, 0));
+    assert_eq!(counted(&report)[1], (0, 0), "KNOWN ISSUE: it passes for an entry");
 }

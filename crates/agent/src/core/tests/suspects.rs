@@ -261,6 +261,18 @@ fn an_inner_operations_slow_requests_are_spared_and_counted_until_a_look_finds_n
     }
 }
 
+/// Trace 2 has come from outside. Only the census finds that, two export delays later.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: it is spared")]
+fn known_issue_an_inner_operations_first_slow_request_from_outside_is_stored_within_ten_seconds() {
+    let mut rig = with_slow_looks(Health::Healthy);
+    rig.export_spans([slow(1)]);
+    rig.find_all(Health::Healthy, Position::Inner);
+    rig.export_spans([slow(2)]);
+    rig.find_all(Health::Unproven, Position::Outside);
+    assert!(rig.is_pinned(2), "KNOWN ISSUE: it is spared");
+}
+
 #[test]
 fn no_slow_request_is_spared_behind_a_proxy_or_while_the_census_would_not_find_an_outside_one() {
     let mut called_from_outside = taught(Position::Inner);
