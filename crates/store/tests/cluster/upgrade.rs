@@ -1,9 +1,10 @@
 //! Stores that released versions wrote open whole. `tests/stored/make.py` made them, and saved each version's answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::time::Duration;
 
+use backtrail_archive::Location;
 use backtrail_store::Config;
 use serde_json::Value;
 
@@ -58,10 +59,12 @@ fn keep_for_ever(config: &mut Config) {
     config.retention = Some(Duration::from_secs(100 * 365 * 86_400).into());
 }
 
-/// Gives the planned nodes that version's folders. Returns its answers, each with its path.
-fn unpack(cluster: &Cluster, name: &str) -> Vec<(Value, String)> {
+/// Gives the planned nodes that version's folders, and its bucket if it had one. Returns its answers, each with its path.
+fn unpack(cluster: &mut Cluster, name: &str) -> Vec<(Value, String)> {
     let archive = File::open(format!("{}/tests/stored/{name}.tar.zst", env!("CARGO_MANIFEST_DIR"))).unwrap();
     tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(cluster.dir.path()).unwrap();
+    let bucket = Some(cluster.dir.path().join("bucket")).filter(|folder| folder.exists()).map(Location::Folder);
+    cluster.stores.iter_mut().for_each(|store| store.config.bucket = bucket.clone());
     let answers = std::fs::read(cluster.dir.path().join("answers.json")).unwrap();
     let answers: BTreeMap<String, Value> = serde_json::from_slice(&answers).unwrap();
     assert!(answers.keys().any(|path| path.ends_with("revision=2")) && answers.len() > 30);
@@ -75,7 +78,7 @@ pub fn released(name: &str) -> (File, Cluster, Vec<(Value, String)>) {
     let turn = File::create(std::env::temp_dir().join(format!("backtrail-upgrade-{version}.lock"))).unwrap();
     turn.lock().unwrap();
     let mut cluster = Cluster::plan(3, keep_for_ever);
-    let answers = unpack(&cluster, name);
+    let answers = unpack(&mut cluster, name);
     for (store, port) in cluster.stores.iter_mut().zip(7430..) {
         (store.config.advertise, store.config.peers) = (Some(format!("127.{version}:{port}")), Vec::new());
     }
@@ -111,7 +114,7 @@ const COPIES: [&str; 3] = ["copy-0", "copy-1", "copy-2"];
 
 async fn is_restored_whole(name: &str, folders: &[&str]) {
     let mut cluster = Cluster::plan(3, keep_for_ever);
-    let answers = unpack(&cluster, name);
+    let answers = unpack(&mut cluster, name);
     (0..3).for_each(|node| std::fs::rename(cluster.data(node), cluster.dir.path().join(COPIES[node])).unwrap());
     cluster.empty(&[0, 1]).await;
     cluster.restore(&folders.iter().map(|folder| cluster.dir.path().join(folder)).collect::<Vec<_>>()).await;
@@ -123,7 +126,8 @@ async fn is_restored_whole(name: &str, folders: &[&str]) {
 
 #[tokio::test]
 async fn the_folders_of_the_first_and_the_latest_releases_are_restored_whole() {
-    futures::future::join_all(["0.2.0", "0.5.0", "0.6.0", "0.7.0"].map(|name| is_restored_whole(name, &COPIES))).await;
+    let releases = ["0.2.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"];
+    futures::future::join_all(releases.map(|name| is_restored_whole(name, &COPIES))).await;
 }
 
 #[tokio::test]
@@ -134,6 +138,29 @@ async fn a_backup_of_0_6_0_is_restored_whole() {
 #[tokio::test]
 async fn a_backup_of_0_7_0_is_restored_whole() {
     is_restored_whole("0.7.0", &["backup"]).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_0_8_0_is_restored_whole() {
+    is_restored_whole("0.8.0", &["backup"]).await;
+}
+
+#[tokio::test]
+async fn a_bucket_of_0_8_0_alone_restores_all_that_had_moved() {
+    let mut cluster = Cluster::plan(1, keep_for_ever);
+    let answers = unpack(&mut cluster, "0.8.0");
+    cluster.empty(&[0]).await;
+    cluster.restore(&[format!("file://{}/bucket", cluster.dir.path().display()).into()]).await;
+    let mut traces = BTreeSet::new();
+    for (old, path) in answers.iter().filter(|(_, path)| path.starts_with("traces/")) {
+        let new = cluster.answer(0, &format!("/api/v1/{path}")).await.1;
+        if new["state"] != "maybe_lost" {
+            let same = ["resourceSpans", "expires_at", "state"].iter().all(|field| covers(&new[field], &old[field]));
+            assert!(same, "{path}: {new}");
+            traces.insert(path.split('?').next());
+        }
+    }
+    assert_eq!(traces.len(), 20, "one of them is kept, and one is deleted");
 }
 
 #[tokio::test]
@@ -164,6 +191,11 @@ async fn a_store_of_0_6_0_opens_whole() {
 #[tokio::test]
 async fn a_store_of_0_7_0_opens_whole() {
     opens_whole("0.7.0").await;
+}
+
+#[tokio::test]
+async fn a_store_of_0_8_0_opens_whole_with_its_bucket() {
+    opens_whole("0.8.0").await;
 }
 
 /// A build before the release wrote it.
