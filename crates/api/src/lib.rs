@@ -53,7 +53,7 @@ pub use fleet::SILENT_AFTER_MS;
 pub use forward::Config as Forwarding;
 use futures::future::OptionFuture;
 pub use inventory::Declaration;
-pub use moved::{MovedTraces, Repacked, Whole};
+pub use moved::{MovedTraces, Repacked, Whole, extract};
 pub use params::time_ns;
 pub use rates::Rates;
 pub use search::SearchBytes;

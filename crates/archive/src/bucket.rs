@@ -72,6 +72,11 @@ impl Name {
         format!("{:032x}", u128::from_be_bytes(self.hash))
     }
 
+    /// A time by which the object had been uploaded.
+    pub fn uploaded_by_us(self) -> u64 {
+        (u64::from(self.prefix.hour) + 1) * HOUR_US
+    }
+
     pub fn path(self) -> Path {
         self.to_string().into()
     }
@@ -138,9 +143,9 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the object is missing because it has been [swept](Bucket::sweep). An old backup can name such objects.
-    pub fn is_expiry(&self, expired_before_us: impl Fn(Option<Category>) -> u64) -> bool {
-        matches!(self, Self::Missing(Name { prefix, .. }) if prefix.is_before(expired_before_us(prefix.class)))
+    /// Whether the bucket has answered, and asking again helps only once someone has put the object back.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Damaged(_))
     }
 }
 

@@ -57,6 +57,16 @@ pub struct Decrees {
     pub unix_us: u64,
 }
 
+impl Reach {
+    pub(crate) fn of(parts: &[Listing]) -> Self {
+        let of_traces = || parts.iter().filter(|part| part.class.is_some());
+        Self {
+            listed_unix_ns: of_traces().map(|part| *part.listed_unix_ns.end()).max().unwrap_or(0),
+            active_unix_ns: of_traces().map(|part| *part.active_unix_ns.end()).max().unwrap_or(0),
+        }
+    }
+}
+
 impl Listing {
     pub fn has_expired(&self, expired_before_us: impl Fn(Option<Category>) -> u64) -> bool {
         *self.stored_unix_us.end() < expired_before_us(self.class)
@@ -72,11 +82,7 @@ impl Manifest {
     }
 
     pub fn reach(&self) -> Reach {
-        let of_traces = || self.parts.iter().filter(|part| part.class.is_some());
-        Reach {
-            listed_unix_ns: of_traces().map(|part| *part.listed_unix_ns.end()).max().unwrap_or(0),
-            active_unix_ns: of_traces().map(|part| *part.active_unix_ns.end()).max().unwrap_or(0),
-        }
+        Reach::of(&self.parts)
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = Name> {

@@ -48,7 +48,7 @@ impl FromIterator<TraceId> for Wanted {
 }
 
 impl Wanted {
-    pub(crate) fn has(&self, trace: TraceId) -> bool {
+    pub fn has(&self, trace: TraceId) -> bool {
         self.0.get(&fingerprint(trace)) == Some(&trace)
     }
 }

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bucket::{LISTING_PATIENCE, timed};
-use crate::{Bucket, Error, Manifest, Name, decode, encode};
+use crate::{Bucket, Error, Manifest, Name, encode};
 
 impl Bucket {
     pub async fn write_record(&self, path: &str, version: Version, value: &impl Serialize) -> Result<(), Error> {
@@ -43,19 +43,14 @@ impl Bucket {
         Ok(tokio::time::timeout(LISTING_PATIENCE, paths).await.map_err(|_| Error::Silent)??)
     }
 
-    /// The parts of this manifest whose data is not there. It fails if the manifest, a guide or a decree is not, since no replica
-    /// can answer without those.
-    pub async fn missing_data(&self, manifest: Name) -> Result<Vec<Name>, Error> {
-        let manifest: Manifest = decode(manifest, &self.get(manifest).await?)?;
+    /// The objects that the manifest names and the bucket lacks.
+    pub async fn missing(&self, manifest: &Manifest) -> Result<HashSet<Name>, Error> {
         let mut present = HashSet::new();
         for owner in &manifest.owners {
             present.extend(self.list(&format!("{owner:016x}")).await?);
         }
-        let is_missing = |name: &Name| !present.contains(&name.to_string());
-        match manifest.names().find(is_missing) {
-            Some(needed) => Err(Error::Missing(needed)),
-            None => Ok(manifest.parts.iter().map(|part| part.data).filter(is_missing).collect()),
-        }
+        let names = manifest.names().chain(manifest.parts.iter().map(|part| part.data));
+        Ok(names.filter(|name| !present.contains(&name.to_string())).collect())
     }
 
     pub async fn has(&self, path: &str) -> Result<bool, Error> {

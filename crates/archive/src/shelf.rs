@@ -1,12 +1,11 @@
 //! What a replica keeps on its own disk of its shard's objects: the manifest, the guides and the decrees.
 
 use std::collections::{HashMap, HashSet};
-use std::future::ready;
 use std::path::PathBuf;
 
-use backtrail_model::{Category, TraceId};
+use backtrail_model::TraceId;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
 use crate::groups::Groups;
 use crate::{Bucket, Card, Error, Listing, Manifest, Name, Part, Prefix, Reach, decode};
@@ -37,6 +36,11 @@ impl Folder {
         Ok(content)
     }
 
+    pub async fn open(&self, listing: Listing) -> Result<Part, Error> {
+        let guide = decode(listing.guide, &self.get(listing.guide).await?)?;
+        Ok(Part { listing, guide, bucket: self.bucket.clone() })
+    }
+
     /// A full disk only costs another download after the next start.
     async fn keep(&self, name: Name, content: &[u8]) {
         tokio::fs::create_dir_all(&self.path).await.ok();
@@ -63,41 +67,50 @@ pub struct Shelf {
     /// In the manifest's order.
     pub parts: Vec<Part>,
     groups: Groups,
-    /// See [`Self::unread`].
+    /// The latest times of the traces that the shelf cannot show, and why. While it is set, no trace is known to be absent.
     pub unread: Option<(Reach, Error)>,
+    /// The manifest's parts that are not in `parts`, because an object that they need is lost.
+    pub unread_parts: Vec<Listing>,
 }
 
 impl Shelf {
-    /// What a search has in place of a shelf that cannot be read, and why. It has no part.
+    /// What a search has in place of a shelf whose manifest cannot be read, and why. It has no part.
     pub fn unread((name, through): (Name, u64), reach: Reach, why: Error) -> Self {
         let manifest = Manifest { through, ..Manifest::default() };
         Self { name: Some(name), manifest, unread: Some((reach, why)), ..Self::default() }
     }
 
-    /// The shelf of a later manifest. It shares the guides that this one has, and leaves out what [has been swept](Error::is_expiry).
-    pub async fn succeeded_by(
-        &self,
-        (name, through): (Name, u64),
-        folder: &Folder,
-        expired_before_us: impl Fn(Option<Category>) -> u64,
-    ) -> Result<Self, Error> {
-        let manifest = match folder.get(name).await {
-            Err(error) if error.is_expiry(&expired_before_us) => Manifest { through, ..Manifest::default() },
-            bytes => decode(name, &bytes?)?,
-        };
+    /// The shelf of a later manifest. It shares the guides that this one has. A part whose guide is lost is left unread.
+    pub async fn succeeded_by(&self, name: Name, folder: &Folder) -> Result<Self, Error> {
+        let manifest: Manifest = decode(name, &folder.get(name).await?)?;
         let known: HashMap<_, _> = self.parts.iter().map(|part| (part.listing.guide, &part.guide)).collect();
-        let open = async |listing: Listing| {
-            let guide = match known.get(&listing.guide) {
-                Some(&guide) => guide.clone(),
-                None => decode(listing.guide, &folder.get(listing.guide).await?)?,
-            };
-            Ok(Part { listing, guide, bucket: folder.bucket.clone() })
+        let open = async |listing: Listing| match known.get(&listing.guide) {
+            Some(&guide) => Ok(Part { listing, guide: guide.clone(), bucket: folder.bucket.clone() }),
+            None => folder.open(listing).await,
         };
         let opening = stream::iter(Vec::from_iter(manifest.parts.iter().cloned().map(open)));
-        let is_kept = |part: &Result<Part, Error>| !part.as_ref().is_err_and(|it| it.is_expiry(&expired_before_us));
-        let parts: Vec<_> =
-            opening.buffered(DOWNLOADS_AT_ONCE).filter(|part| ready(is_kept(part))).try_collect().await?;
-        Ok(Self { name: Some(name), manifest, groups: self.groups.succeeded_by(&parts), parts, unread: None })
+        let (mut opening, mut parts, mut loss) = (opening.buffered(DOWNLOADS_AT_ONCE), Vec::new(), None);
+        while let Some(part) = opening.next().await {
+            match part {
+                Err(error) if error.is_loss() => loss = Some(error),
+                part => parts.push(part?),
+            }
+        }
+        Ok(self.with(Some(name), manifest, parts, loss))
+    }
+
+    /// Leaves unread each part that has a trace from this time or earlier, since a decree of that date is lost.
+    pub fn without_decree(&self, unix_us: u64, loss: Error) -> Self {
+        let later = self.parts.iter().filter(|part| *part.listing.stored_unix_us.start() > unix_us);
+        self.with(self.name, self.manifest.clone(), later.cloned().collect(), Some(loss))
+    }
+
+    fn with(&self, name: Option<Name>, manifest: Manifest, parts: Vec<Part>, loss: Option<Error>) -> Self {
+        let is_unread =
+            |listing: &&Listing| parts.binary_search_by_key(&listing.number, |it| it.listing.number).is_err();
+        let unread_parts = Vec::from_iter(manifest.parts.iter().filter(is_unread).cloned());
+        let unread = loss.filter(|_| !unread_parts.is_empty()).map(|why| (Reach::of(&unread_parts), why));
+        Self { name, manifest, groups: self.groups.succeeded_by(&parts), parts, unread, unread_parts }
     }
 
     pub fn part(&self, number: u32) -> Option<&Part> {

@@ -62,7 +62,8 @@ async fn upload(folder: &Folder, seals: &[Seal]) -> Listing {
 
 async fn open(folder: &Folder, part: Listing) -> Result<Shelf, Error> {
     let manifest = encode(Version::NEWEST, &Manifest { parts: vec![part], ..Manifest::default() });
-    Shelf::default().succeeded_by((folder.put(Prefix::at(1, 0), manifest.into()).await?, 0), folder, |_| 0).await
+    let shelf = Shelf::default().succeeded_by(folder.put(Prefix::at(1, 0), manifest.into()).await?, folder).await?;
+    shelf.unread.clone().map_or(Ok(shelf), |(_, why)| Err(why))
 }
 
 async fn read(shelf: &Shelf, trace: TraceId) -> Result<Option<Content>, Error> {
@@ -182,7 +183,7 @@ async fn a_shelf_finds_each_trace_as_its_parts_come_and_go() {
     {
         let manifest = encode(Version::NEWEST, &Manifest { parts: listed.into(), ..Manifest::default() });
         let name = folder.put(Prefix::at(1, 0), manifest.into()).await.unwrap();
-        shelf = shelf.succeeded_by((name, 0), &folder, |_| 0).await.unwrap();
+        shelf = shelf.succeeded_by(name, &folder).await.unwrap();
         for (place, seal) in seals.iter().enumerate() {
             assert_eq!(shelf.cards(seal.trace, false).await.unwrap().len(), usize::from(held.contains(&place)));
         }

@@ -393,7 +393,7 @@ impl Shared {
 
     /// Reads one page at a time, since a coordinator's death is when the store is busiest.
     async fn read_watched(self: Arc<Self>, shards: u32, live: Vec<u64>, during_unix_us: std::ops::Range<u64>) {
-        let mut watched = Vec::new();
+        let (mut watched, mut is_put_off) = (Vec::new(), false);
         for shard in 0..shards {
             let mut from = None;
             loop {
@@ -402,12 +402,14 @@ impl Shared {
                 let page: Vec<Watched>;
                 (page, from) = self.insist(shard, request, None).await;
                 watched.extend(page);
-                if from.is_none() {
+                is_put_off |= from == Some(crate::protocol::PUT_OFF);
+                if from.is_none_or(|next| next == crate::protocol::PUT_OFF) {
                     break;
                 }
             }
         }
-        self.replies.send(vec![StoreReply::Watched(watched)]).ok();
+        let notice = is_put_off.then_some(StoreReply::WatchedInPart);
+        self.replies.send(notice.into_iter().chain([StoreReply::Watched(watched)]).collect()).ok();
     }
 
     async fn rule(self: Arc<Self>, shards: u32, decree: Arc<Decree>) {

@@ -54,7 +54,7 @@ pub enum RequestOf<Inner> {
     Relay(Group),
     /// Only a store node's certificate may ask these.
     Inner(Inner),
-    /// A page of `Watched` seals, and the position of the next if there is one.
+    /// A page of `Watched` seals, and the position of the next if there is one. See [`PUT_OFF`].
     Watched { shard: Group, live: Vec<u64>, during_unix_us: std::ops::Range<u64>, from: Option<u64> },
     /// Nothing, once the shard has committed it.
     Rule(Group, Box<Decree>),
@@ -155,6 +155,10 @@ pub enum Unread {
     Lost,
 }
 
+/// In place of the next page's position, it says that the other watched seals are in the bucket, which does not answer. The positions
+/// above it stand for the bucket's parts.
+pub const PUT_OFF: u64 = 1 << 62;
+
 impl<Inner> From<Inner> for RequestOf<Inner> {
     fn from(inner: Inner) -> Self {
         Self::Inner(inner)
@@ -226,6 +230,9 @@ pub struct Status {
     /// The groups that it has yet to rejoin, and whose logs have all that its receipts name.
     #[serde(default, with = "Since::<12>")]
     pub intact: Vec<Group>,
+    /// The node has a bucket, or a replica that has moved traces to one.
+    #[serde(default, with = "Since::<13>")]
+    pub may_have_moved: bool,
 }
 
 impl Status {

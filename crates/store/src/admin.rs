@@ -115,7 +115,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 Some(url) => {
                     ensure!(folders.len() == 1, "a bucket has the whole store, so name no other folder");
                     let dir = tempfile::tempdir().context("cannot make a temporary folder")?;
-                    let lack = backup::published::download(url, dir.path(), despite_damage).await?;
+                    let lack = backup::published::download(url, dir.path()).await?;
                     let done =
                         backup::restore(founders, vec![dir.path().into()], purpose.trial, despite_damage).await?;
                     format!("{done} {lack}")

@@ -58,7 +58,7 @@ pub struct Config {
     pub move_after: Duration,
 
     /// A trace moves only once it has had no new revision for this long, while its shard could take one. That outlasts its
-    /// coordinator's watch, which an heir finds only in the log. Only tests shorten it
+    /// coordinator's watch, so that late work needs no bucket. Only tests shorten it
     #[arg(long, hide = true, default_value = "2m", value_parser = parse::duration)]
     pub move_once_quiet_for: Duration,
 

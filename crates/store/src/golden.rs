@@ -27,6 +27,7 @@ fn calls() {
     call::<(Prior, Unread)>("prior");
     call::<(SealResult, Watched, Appended)>("write-answers");
     call::<(History, Glances, Absence, BlindSpots)>("read-answers");
+    call::<crate::backup::repair::Repaired>("repaired");
     fixed::<Glance>("glance");
     call::<(Fleet, ThresholdSummary, Answer)>("fleet-answers");
 }

@@ -11,6 +11,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::backup::Step;
+use crate::backup::repair::Repair;
 use crate::cluster_id::ClusterId;
 use crate::disk::log::Base;
 use crate::fleet::Question;
@@ -145,6 +146,12 @@ pub enum Inner {
     /// As `Write`, from the follower at this address, which keeps the pack under this token.
     #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
     Passed((Group, String, u64)),
+    /// The time from which seals can still need an heir, in Unix milliseconds, from the leader of this group, the fleet's.
+    #[serde(serialize_with = "backtrail_model::version::Since::<13>::variant")]
+    InheritedSince(Group),
+    /// For an empty node: a `Result<Repaired, String>`, whose error is a refusal.
+    #[serde(serialize_with = "backtrail_model::version::Since::<13>::variant")]
+    Repair(Box<Repair>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

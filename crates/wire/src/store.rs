@@ -84,6 +84,8 @@ pub enum StoreReply {
     Sync(Box<Synced>),
     /// In any order, and some may come twice.
     Watched(Vec<Watched>),
+    /// The `Watched` that follows lacks seals that have moved to the bucket, which does not answer.
+    WatchedInPart,
     /// Every shard has committed the decree with this serial number.
     Ruled(u64),
     /// A store node was asked for a trace that it lacks, and wants to know whether it is being collected.

@@ -18,7 +18,7 @@ use backtrail_pack::{Extent, Location, Verdict};
 use bytes::Bytes;
 use futures::future::join_all;
 
-pub use self::repack::Repacked;
+pub use self::repack::{Repacked, extract};
 use crate::{Glance, Lifetime, Revision, Store, Stored, Unavailable};
 
 /// For one trace: all its revisions if it has a moved stay, and otherwise none.
@@ -33,7 +33,7 @@ pub trait MovedTraces: Send + Sync {
     /// A block of a part that passes [`backtrail_pack::is_intact`].
     async fn block(&self, shard: u32, part: u32, block: Extent) -> Result<Bytes, Unavailable>;
 
-    /// The local replica's, as of all that it had applied when this was called. It may be [unread](Shelf::unread).
+    /// The local replica's, as of all that it had applied when this was called. Some or all of it may be unread.
     async fn shelf(&self, shard: u32) -> Result<Arc<Shelf>, Unavailable>;
 
     /// The local replica's.

@@ -45,23 +45,9 @@ impl Api {
         self.scheduler.run(work).await
     }
 
-    /// A part with only these of a part's traces.
+    /// As [`extract`] with every seal, at the searches' low priority.
     pub async fn extract(&self, version: Version, part: Part, traces: Vec<TraceId>) -> Result<Built, Unavailable> {
-        let work = async move {
-            let mut writer = PartWriter::new(version, part.listing.class);
-            for trace in traces {
-                let Some(mut card) = part.card(trace).await? else { continue };
-                for entry in
-                    Vec::from_iter(card.seals.iter_mut().flat_map(|it| it.chunks.iter_mut().chain([&mut it.seal])))
-                {
-                    let content = Content::read(&part.block(entry.block).await?, entry.slot)?;
-                    *entry = writer.add_entry(trace, content)?.at(entry.position);
-                }
-                add_card(&mut writer, card);
-            }
-            Ok(writer.finish()?)
-        };
-        self.scheduler.run(work).await
+        self.scheduler.run(extract(version, (part, traces), u64::MAX)).await
     }
 
     /// It fails with the place of the trace that could not be read.
@@ -143,6 +129,25 @@ impl Api {
         add_card(&mut writer, card);
         Ok(writer)
     }
+}
+
+/// A part with only these of a part's traces, and with only their seals up to `last_position`.
+pub async fn extract(
+    version: Version,
+    (part, traces): (Part, Vec<TraceId>),
+    last_position: u64,
+) -> Result<Built, Unavailable> {
+    let mut writer = PartWriter::new(version, part.listing.class);
+    for trace in traces {
+        let Some(mut card) = part.card(trace).await? else { continue };
+        card.seals.retain(|sealed| sealed.seal.position <= last_position);
+        for entry in Vec::from_iter(card.seals.iter_mut().flat_map(|it| it.chunks.iter_mut().chain([&mut it.seal]))) {
+            let content = Content::read(&part.block(entry.block).await?, entry.slot)?;
+            *entry = writer.add_entry(trace, content)?.at(entry.position);
+        }
+        add_card(&mut writer, card);
+    }
+    Ok(writer.finish()?)
 }
 
 fn add_card(writer: &mut PartWriter, card: Card) {

@@ -86,16 +86,13 @@ impl Parts {
         (conditions, needed): (&Hashes, usize),
         visitor: &mut impl Visitor,
     ) -> Result<(), Stopped> {
-        if let Some((reach, error)) = &self.shelf.unread
-            && reach.active_unix_ns >= *bounds.active_unix_ns.start()
-            && visitor.patience(reach.listed_unix_ns).is_some()
-        {
-            return Err(Stopped { newest_unix_ns: reach.listed_unix_ns, error: error.clone() });
-        }
+        let unread = self.shelf.unread.as_ref().filter(|it| it.0.active_unix_ns >= *bounds.active_unix_ns.start());
+        let unread = unread.map(|(reach, why)| Stopped { newest_unix_ns: reach.listed_unix_ns, error: why.clone() });
         let (conditions, needed) = (&conditions[..conditions.len().min(MOST_CONDITIONS)], needed.min(MOST_CONDITIONS));
         let newest = |part: &Part| *part.listing.listed_unix_ns.end();
         let mut parts: Vec<_> = self.overlapping(bounds).collect();
         parts.retain(|part| *part.listing.listed_unix_ns.start() <= ceiling_unix_ns);
+        parts.retain(|part| unread.as_ref().is_none_or(|unread| newest(part) > unread.newest_unix_ns));
         parts.sort_by_key(|part| Reverse(newest(part)));
         let (mut rest, mut count) = (&parts[..], 1);
         while let Some(until) = rest.first().and_then(|first| visitor.patience(newest(first))) {
@@ -109,7 +106,7 @@ impl Parts {
                 cards.iter().for_each(|(card, met)| visitor.visit(&rows(card), *met));
             }
         }
-        Ok(())
+        unread.filter(|unread| visitor.patience(unread.newest_unix_ns).is_some()).map_or(Ok(()), Err)
     }
 }
 

@@ -229,6 +229,7 @@ impl Coordinator {
         let part = match reply {
             StoreReply::Sync(synced) => return self.handle_synced(*synced),
             StoreReply::Ruled(serial) => return self.common.rounds.rulings.acknowledge(serial),
+            StoreReply::WatchedInPart => return self.inherited.put_off_slot(self.common.now),
             StoreReply::Watched(watched) if self.latecomers.is_reading() => return self.latecomers.take(watched),
             StoreReply::Watched(watched) => {
                 self.inherited.take(watched);

@@ -43,6 +43,7 @@ use crate::time::{DELIVERY, Instant, LONG_AGO, Micros, WATCH, millis, next_beat}
 const CALL_BYTES: usize = 512 << 10;
 /// Older seals are read this much time at once, so that hosts which return together share the reading.
 const SLOT: Micros = millis(600_000);
+const PUT_OFF_FOR: Micros = millis(30_000);
 /// A sealer needs this long after a watch to deal with a host's losses, if the store does not count that host as away.
 const OUTLIVED_BY: Micros = DELIVERY.times(2);
 
@@ -121,6 +122,10 @@ pub(crate) struct Inherited {
     sorting: Option<sorting::Sorting>,
     /// By their start, the slots in which a host that has returned was silent.
     slots_unread: BTreeSet<Instant>,
+    /// The start of the slot that was asked for last.
+    last_slot: Instant,
+    /// The slots that the store could read only in part, each after the time at which it is read again.
+    slots_put_off: BTreeSet<(Instant, Instant)>,
     /// The seals that slots have given since the last such return.
     seals_read: usize,
     /// Oldest first, so that a host whose table overflows forgets the oldest.
@@ -176,10 +181,18 @@ impl Inherited {
             self.seals_read = 0;
             self.slots_unread.extend((first.0..now.0).step_by(SLOT.0 as usize).map(Instant));
         }
+        self.slots_unread.extend(self.slots_put_off.extract_if(..(now, LONG_AGO), |_| true).map(|(_, start)| start));
         let start = self.slots_unread.pop_first()?;
-        self.reading = Some(Reading::Slot);
+        (self.reading, self.last_slot) = (Some(Reading::Slot), start);
         let during_unix_us = clock.remote_us(start, now)..clock.remote_us(start + SLOT + DELIVERY, now);
         Some(StoreRequest::Watched { live, during_unix_us })
+    }
+
+    /// Has the slot that is being read asked for again later, so that a succession need not wait for the bucket.
+    pub(crate) fn put_off_slot(&mut self, now: Instant) {
+        if self.reading == Some(Reading::Slot) {
+            self.slots_put_off.insert((now + PUT_OFF_FOR, self.last_slot));
+        }
     }
 
     fn note_absences(&mut self, clock: RemoteClock, fleet: &mut Fleet, now: Instant) {

@@ -29,7 +29,7 @@ impl Turn<'_> {
             StoreReply::Seal { attempt, result } => self.handle_sealed(attempt.ticket, result),
             StoreReply::Prior { ticket, prior } => self.handle_prior(ticket, prior),
             StoreReply::PriorLost(ticket) => self.finish(ticket, |_, _| Outcome::Closed),
-            StoreReply::Sync(_) | StoreReply::Watched(_) | StoreReply::Ruled(_) => {}
+            StoreReply::Sync(_) | StoreReply::Watched(_) | StoreReply::WatchedInPart | StoreReply::Ruled(_) => {}
             StoreReply::IsPending { query, trace } => {
                 let collection = self.table.find(trace).filter(|collection| collection.triggers.first.is_some());
                 let pending = collection.map(|collection| collection.awaited_hosts.clone());

@@ -9,6 +9,7 @@
 
 mod copies;
 pub mod published;
+pub mod repair;
 mod restore;
 mod save;
 mod source;
@@ -18,8 +19,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backtrail_archive::FIRST_VERSION;
 use backtrail_model::version::Version;
-use openraft::LogIdOptionExt;
+use openraft::{EntryPayload, LogIdOptionExt};
 pub use restore::restore;
 pub use save::save;
 use serde::{Deserialize, Serialize};
@@ -29,9 +31,11 @@ use crate::cluster_id::ClusterId;
 use crate::disk::log::{Base, Log};
 use crate::layout::Layout;
 use crate::past::Past;
-use crate::raft::{Entry, Group, LogId};
+use crate::raft::{Entry, Group, Leader, LogId, Note, note_entry};
+use crate::replica::bucket::Moved;
 
 const MANIFEST_FILE: &str = "manifest";
+const BLANKS_AT_ONCE: usize = 2048;
 /// A command gives up on a node or a group that has not served one call in this time.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A node that has run for this long has been called by every process that knows its address, and has polled those nodes in turn.
@@ -90,6 +94,19 @@ impl Page {
             }
         }
     }
+}
+
+/// Ends a log with a move that was committed at this position in a longer one. Blanks take it that far, so that no position of a
+/// moved seal is used again.
+pub async fn append_move(log: &Log, leader: Leader, (position, moved): (u64, Moved)) -> io::Result<()> {
+    let blank = |index| Entry { log_id: LogId::new(leader, index), payload: EntryPayload::Blank };
+    while log.last().next_index() < position {
+        log.append((log.last().next_index()..position).take(BLANKS_AT_ONCE).map(blank).collect(), || {});
+        log.flush().await?;
+    }
+    let id = LogId::new(leader, log.last().next_index());
+    log.append(vec![note_entry(id, FIRST_VERSION, &Note::Moved(moved), 0)], || {});
+    log.flush().await
 }
 
 /// Marks all of a copy as committed, and closes it.

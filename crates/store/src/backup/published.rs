@@ -22,7 +22,6 @@ use crate::layout::Layout;
 use crate::node::group_dir;
 use crate::past::Past;
 use crate::raft::Group;
-use crate::replica::bucket::read_published;
 
 const FOLDER: &str = "latest";
 
@@ -50,6 +49,12 @@ impl Published {
         format!("{FOLDER}/{cluster}/{group}")
     }
 
+    /// `None` if the group has written no record.
+    pub async fn read(bucket: &Bucket, cluster: ClusterId, group: Group) -> Result<Option<Self>, Error> {
+        let path = Self::path(cluster, group);
+        if bucket.has(&path).await? { bucket.read_record(&path).await.map(Some) } else { Ok(None) }
+    }
+
     /// The newest that any other cluster has written for the shard.
     pub async fn last_of_others(bucket: &Bucket, own: ClusterId, shard: Group) -> Result<Option<Self>, Error> {
         let (mut paths, mut all) = (bucket.list(FOLDER).await?, Vec::<Self>::new());
@@ -59,6 +64,17 @@ impl Published {
         }
         Ok(all.into_iter().filter(|it| it.whole.is_none()).max_by_key(|it| it.base.last))
     }
+
+    /// The shard's newest record in this cluster, or in any that was restored from it or from such a one.
+    pub async fn last_since(bucket: &Bucket, cluster: ClusterId, shard: Group) -> Result<Option<Self>, Error> {
+        let others = Vec::from_iter(whole_clusters(bucket, None).await?.into_iter().map(|(it, _)| it.cluster));
+        let (mut unread, mut last) = (vec![cluster], None::<Self>);
+        while let Some(cluster) = unread.pop() {
+            unread.extend(others.iter().filter(|other| other.replaces(cluster)));
+            last = last.into_iter().chain(Self::read(bucket, cluster, shard).await?).max_by_key(|it| it.base.last);
+        }
+        Ok(last)
+    }
 }
 
 fn show(unix_us: u64) -> impl std::fmt::Display {
@@ -66,7 +82,7 @@ fn show(unix_us: u64) -> impl std::fmt::Display {
 }
 
 /// Makes a backup in the folder, and says what it lacks. A URL that ends with `/latest/CLUSTER` chooses among several clusters.
-pub async fn download(url: &str, dir: &Path, despite_damage: bool) -> anyhow::Result<String> {
+pub async fn download(url: &str, dir: &Path) -> anyhow::Result<String> {
     let (root, chosen) = url.trim_end_matches('/').rsplit_once(&format!("/{FOLDER}/")).unzip();
     let location = root.unwrap_or(url).parse::<Location>().map_err(anyhow::Error::msg)?;
     if let Location::Folder(path) = &location {
@@ -80,17 +96,6 @@ pub async fn download(url: &str, dir: &Path, despite_damage: bool) -> anyhow::Re
     for shard in 0..shards {
         all.push(bucket.read_record::<Published>(&Published::path(cluster, shard)).await?);
     }
-    let mut lost = 0;
-    for (Published { base, .. }, shard) in all.iter().zip(0..) {
-        let Some((_, moved)) = read_published(base)?.0 else { continue };
-        let missing =
-            bucket.missing_data(moved.manifest).await.with_context(|| format!("cannot restore shard {shard}"))?;
-        if let Some(first) = missing.first().filter(|_| !despite_damage) {
-            bail!("the bucket lacks the object {first}: put it back, or give --despite-damage to restore the rest");
-        }
-        lost += missing.len();
-    }
-    let lost = if lost > 0 { format!(" {lost} parts are missing, and their traces get 503.") } else { String::new() };
     let since_us = all.iter().map(|shard| shard.lacks_since_us).min().unwrap_or(0);
     let fleet_us = fleet.lacks_since_us;
     for (Published { base, .. }, group) in all.into_iter().chain([fleet]).zip(0..) {
@@ -101,13 +106,11 @@ pub async fn download(url: &str, dir: &Path, despite_damage: bool) -> anyhow::Re
     }
     small::save(&dir.join(MANIFEST_FILE), &manifest)?;
     let (since, fleet) = (show(since_us), show(fleet_us));
-    Ok(format!(
-        "It lacks the traces that were stored from {since} on, and has the roster and the ledger of {fleet}.{lost}"
-    ))
+    Ok(format!("It lacks the traces that were stored from {since} on, and has the roster and the ledger of {fleet}."))
 }
 
-/// The fleet's record of the one cluster that has published every group, and that no other such has replaced.
-async fn find(bucket: &Bucket, chosen: Option<&str>) -> anyhow::Result<(Manifest, Published)> {
+/// The fleet's record of each cluster that has published every group, or only of the `chosen` one.
+async fn whole_clusters(bucket: &Bucket, chosen: Option<&str>) -> Result<Vec<(Manifest, Published)>, Error> {
     let mut groups = BTreeMap::<String, BTreeSet<Group>>::new();
     for path in bucket.list(FOLDER).await? {
         if let [_, cluster, group] = Vec::from_iter(path.split('/'))[..]
@@ -125,6 +128,12 @@ async fn find(bucket: &Bucket, chosen: Option<&str>) -> anyhow::Result<(Manifest
         let manifest = fleet.whole.take().map(|whole| whole.0).filter(|it| it.ends.len() == groups.len());
         found.extend(manifest.map(|manifest| (manifest, fleet)));
     }
+    Ok(found)
+}
+
+/// The one such cluster that no other has replaced.
+async fn find(bucket: &Bucket, chosen: Option<&str>) -> anyhow::Result<(Manifest, Published)> {
+    let mut found = whole_clusters(bucket, chosen).await?;
     let clusters = Vec::from_iter(found.iter().map(|(manifest, _)| manifest.cluster));
     found.retain(|(manifest, _)| !clusters.iter().any(|other: &ClusterId| other.replaces(manifest.cluster)));
     if found.len() > 1 {

@@ -7,6 +7,8 @@
 //! 2. Each shard is copied whole up to a first barrier.
 //! 3. Up to a second barrier, only [bodies](crate::placement) are kept. A body commits before its head, so every head in
 //!    the backup has its body.
+//! 4. Once all are copied, each gets the last move that its shard has made. Entries that moved meanwhile may have left the logs
+//!    before they were copied, and so may the bodies of copied heads.
 
 use std::fs::File;
 use std::path::Path;
@@ -14,15 +16,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use openraft::{EntryPayload, LogIdOptionExt};
 
-use super::{MANIFEST_FILE, Manifest, PATIENCE, Page, close};
-use crate::disk::log::{Limits, Log};
+use super::{MANIFEST_FILE, Manifest, PATIENCE, Page, append_move, close};
+use crate::disk::log::{Base, Limits, Log};
 use crate::disk::{self, small};
 use crate::node::group_dir;
 use crate::protocol::Inner;
-use crate::raft::{Command, Entry, Group, Note};
+use crate::raft::{Command, Entry, Group, Note, generation_of};
+use crate::replica::bucket::read_published;
 use crate::view::View;
 
 pub(super) const LIMITS: Limits = Limits { bytes: 128 << 20, age: Duration::MAX };
@@ -40,8 +43,11 @@ pub async fn save(view: &View, dir: &Path) -> anyhow::Result<String> {
     copy(view, fleet, &logs[fleet as usize], end, end).await?;
     let barriers = || try_join_all((0..fleet).map(|shard| barrier(view, shard)));
     let (first, second) = (barriers().await?, barriers().await?);
-    let shards = (0..).zip(&logs).zip(first.into_iter().zip(second));
+    let shards = (0..).zip(&logs).zip(first.iter().copied().zip(second));
     try_join_all(shards.map(|((shard, log), (first, second))| copy(view, shard, log, first, second))).await?;
+    let shards = (0..).zip(&logs).zip(first);
+    try_join_all(shards.map(|((shard, log), whole_through)| add_last_move(view, shard, log, whole_through))).await?;
+    join_all(logs.iter().map(|log| close(log))).await;
 
     let latest = view.layout().filter(|latest| latest.cluster.matches(layout.cluster));
     let latest = latest.context("the store was made anew during the backup")?;
@@ -70,8 +76,19 @@ async fn copy(view: &View, group: Group, log: &Arc<Log>, whole_through: u64, thr
         }
         page.add_to(log).await.with_context(|| format!("cannot save {}", view.name(group)))?;
     }
-    close(log).await;
     Ok(())
+}
+
+/// Adds the shard's last move to its copy, unless that is among the entries up to `whole_through`.
+async fn add_last_move(view: &View, shard: Group, log: &Log, whole_through: u64) -> anyhow::Result<()> {
+    let request = Inner::Base(shard, barrier(view, shard).await?).into();
+    let base: Base = view.call_leader(shard, &request, None, PATIENCE).await?;
+    let later = read_published(&base)?.0.filter(|(position, _)| *position > whole_through);
+    let (Some(moved), Some(end), Some(copied)) = (later, base.last, log.last()) else { return Ok(()) };
+    let request = Inner::Holds(shard, copied, generation_of(base.last)).into();
+    let is_held: bool = view.call_leader(shard, &request, None, PATIENCE).await?;
+    ensure!(is_held, "{} lost entries during the backup: try again", view.name(shard));
+    append_move(log, end.leader_id, moved).await.with_context(|| format!("cannot save {}", view.name(shard)))
 }
 
 fn blank_unless_body(entry: &mut Entry) {

@@ -22,7 +22,7 @@ const PAGE_BYTES: usize = 1 << 20;
 pub struct Source {
     pub(super) manifest: Manifest,
     pub(super) groups: Vec<Copies>,
-    despite_damage: bool,
+    pub(super) despite_damage: bool,
 }
 
 impl Source {

@@ -72,7 +72,7 @@ impl Host {
 
 impl Fleet {
     /// The time of day from which seals can still need an heir. Time in which no coordinator ran does not count.
-    pub(super) fn inherited_since_unix_ms(&self) -> u64 {
+    pub fn inherited_since_unix_ms(&self) -> u64 {
         self.synced_unix_ms.saturating_sub(INHERITED_MS + self.absences.stood_still_ms())
     }
 

@@ -66,6 +66,9 @@ impl Context {
             Request::Inner(Inner::Restore(cluster, step)) if is_store => {
                 plain(Box::pin(self.restore(cluster, *step)).await.map_err(|refusal| format!("{refusal:#}")))
             }
+            Request::Inner(Inner::Repair(repair)) if is_store => {
+                plain(Box::pin(repair.run(&self)).await.map_err(|refusal| format!("{refusal:#}")))
+            }
             _ if is_foreign || caller.is_none() => {
                 Err(unavailable(format!("{} is not in the caller's cluster", self.name)))
             }
@@ -165,6 +168,10 @@ impl Context {
                 Ok(Message::answer(block.as_ref().map(drop), block.clone()))
             }
             Inner::UnmovedSince(shard) => plain(Box::pin(self.replica(shard)?.unmoved_since()).await?),
+            Inner::InheritedSince(_) => {
+                let replica = self.fleet_replica()?;
+                plain(replica.leadership().map(|_| replica.fleet.lock().fleet.inherited_since_unix_ms())?)
+            }
             Inner::HasObject(path) => plain(Box::pin(self.has_object(&path)).await?),
             Inner::Mark((shard, traces, mark)) => plain(Box::pin(self.replica(shard)?.mark(traces, mark)).await?),
             Inner::Passed(passed) => plain(Box::pin(self.write_passed(passed, only(packs)?)).await?),
@@ -214,7 +221,7 @@ impl Context {
                 plain(replica.fleet.lock().thresholds.summaries(news_since_unix_ms))
             }
             Inner::Tally(shard, question) => plain(Box::pin(self.answer_tally(shard, question)).await?),
-            Inner::Bootstrap { .. } | Inner::Restore(..) => Err(unavailable("cannot relay that")),
+            Inner::Bootstrap { .. } | Inner::Restore(..) | Inner::Repair(_) => Err(unavailable("cannot relay that")),
             Inner::Page { group, after, through } => plain(Box::pin(self.replica(group)?.page(after, through)).await?),
             Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
             Inner::RequireVersion(version) => plain(Box::pin(self.require_version(version)).await?),

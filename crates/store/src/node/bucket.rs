@@ -1,12 +1,13 @@
 //! A node's bucket. Only a shard's replicas read its objects, and other nodes ask them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context as _;
 use async_trait::async_trait;
 use backtrail_api::{MovedTraces, Unavailable, Whole};
-use backtrail_archive::{Bucket, Mark, Marks, Shelf};
+use backtrail_archive::{Bucket, FIRST_VERSION, Mark, Marks, Shelf};
 use backtrail_model::{Category, TraceId};
 use backtrail_node::Metrics;
 use backtrail_node::prometheus::{IntCounter, IntGaugeVec};
@@ -75,6 +76,14 @@ impl NodeBucket {
 }
 
 impl Context {
+    /// A node that has yet to be given the bucket must still ask for moved traces, also in the shards that it has no replica of.
+    pub(super) fn note_others_buckets(&self) {
+        let may_move = self.view.cluster_version() >= FIRST_VERSION;
+        if may_move && self.view.live().iter().any(|(_, status)| status.may_have_moved) {
+            self.has_moved.store(true, Relaxed);
+        }
+    }
+
     /// For each class, the time before which its traces have expired.
     pub fn expiry(&self, agreement: Agreement) -> impl Fn(Option<Category>) -> u64 + use<> {
         let retention = self.class_retention(agreement);
@@ -82,7 +91,7 @@ impl Context {
         move |class| class.map_or(agreement.expired_before_us, |class| by_class[class as usize])
     }
 
-    /// The same by the clock alone. It is later after a restore, since the time since the backup counts as none.
+    /// The same by the clock alone. It is later after a restore, for which the time since the backup counts as none.
     pub fn expiry_by_clock(&self) -> impl Fn(Option<Category>) -> u64 + use<> {
         let agreement = self.poll_clocks().agreement;
         let retention = self.class_retention(agreement);

@@ -286,6 +286,7 @@ impl Context {
             unix_us: self.wall_clock.unix_us(),
             retention: self.retention(),
             given_retention: self.given_retention,
+            may_have_moved: self.bucket.is_some() || self.replicas().iter().any(|it| it.last_move().is_some()),
             class_retention: self.bucket.as_ref().map(|bucket| bucket.class_retention.clone()).unwrap_or_default(),
             is_parting: self.parting.is_cancelled(),
             past: self.past(),

@@ -97,10 +97,9 @@ impl Context {
         let repeated = if is_behind { Some(leader) } else { repeated_leader(&replica, &question).await };
         let is_uncounted =
             |id: &LogId| (1..id.leader_id.term).contains(&question.term) || Some(id.leader_id) == repeated;
-        match replica.log.leaders().into_iter().find(is_uncounted).filter(|first| first.index <= question.after) {
-            Some(first) if question.after > 0 => {
-                return Ok(Answer { through: first.index.saturating_sub(1), ..answer });
-            }
+        let first_uncounted = replica.log.leaders().into_iter().find(is_uncounted);
+        match first_uncounted.map(|first| replica.last_retained_before(first)).filter(|&last| last < question.after) {
+            Some(through) => return Ok(Answer { through, ..answer }),
             None if is_behind => return Err(unavailable(format!("shard {shard} on {} is behind", self.name))),
             _ => {}
         }

@@ -45,11 +45,18 @@ pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken)
             context.scrub(),
             context.remember_time(),
             context.keep_tally(),
+            async {
+                loop {
+                    context.note_others_buckets();
+                    crate::beat::next(BEAT).await;
+                }
+            },
             context.keep_trying_aside(),
             context.retire_provisional_names(),
             context.hear_of_coordinators(),
             async {
                 context.catch_up().await;
+                context.note_others_buckets();
                 context.members.member.lock().note_ready();
                 tracing::info!("the store node is ready");
                 loop {

@@ -1,9 +1,10 @@
-//! Reads back which traces the fleet was told to watch, from the directories of a shard's recent packs.
+//! Reads back which traces the fleet was told to watch, from the directories of a shard's packs and then from its parts.
 
 use std::ops::Range;
 
 use backtrail_api::Unavailable;
 use backtrail_pack::{Directory, Entry};
+use backtrail_store_client::protocol::PUT_OFF;
 use backtrail_wire::store::Watched;
 use openraft::LogIdOptionExt;
 
@@ -26,13 +27,19 @@ impl Context {
     ) -> Result<(Vec<Watched>, Option<u64>), Unavailable> {
         let replica = self.replica(shard)?;
         replica.barrier().await?;
+        if let Some(cursor) = from.filter(|&from| from >= PUT_OFF) {
+            return replica.watched_in_parts(&live, during_unix_us, cursor).await;
+        }
         let (reader, now_us, end) = (replica.clone(), self.now_us(), replica.applied().next_index());
         let read = move || {
             let first_at = |unix_us: u64| reader.last_position_before(unix_us) + 1;
             let first = from.unwrap_or_else(|| first_at(during_unix_us.start));
             let end = if during_unix_us.end < now_us { end.min(first_at(during_unix_us.end)) } else { end };
             let positions = first..end.min(first + MOST_ENTRIES);
-            let next = (positions.end < end).then_some(positions.end);
+            // The log keeps the seals that a reading with no end is for. Older ones may have left it.
+            let may_have_left = || first_at(during_unix_us.start) <= reader.horizon().position + 1;
+            let in_parts = || during_unix_us.end < u64::MAX && reader.last_move().is_some() && may_have_left();
+            let next = (positions.end < end).then_some(positions.end).or_else(|| in_parts().then_some(PUT_OFF + 1));
             (positions.map(|position| (position, reader.directory(position))).collect(), next)
         };
         let (directories, next): (Vec<_>, _) = blocking(read).await;

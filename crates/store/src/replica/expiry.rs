@@ -237,7 +237,7 @@ impl Replica {
         let Agreement { unix_us, expired_before_us, .. } = agreement;
         let (replica, after) = (self.clone(), self.horizon().position);
         let position = blocking(move || replica.log.last_older(after, expired_before_us, unix_us)).await?;
-        let position = position.min(self.first_kept_position().await.ok()? - 1);
+        let position = self.end_before_kept(position).await.ok()?;
         (position > after).then(|| horizon_at(position, agreement))
     }
 }

@@ -39,6 +39,10 @@ pub struct Claims {
 pub(super) struct Claim<'a>(&'a Claims, Vec<TraceId>);
 
 impl Claims {
+    pub(super) fn all(&self) -> Vec<TraceId> {
+        self.traces.lock().iter().copied().collect()
+    }
+
     /// Takes all of the traces at once, when all are free.
     async fn take(&self, traces: Vec<TraceId>) -> Claim<'_> {
         loop {

@@ -123,14 +123,16 @@ impl Replica {
                     sleep(BEAT / 8).await
                 }
                 Finding::Join { vote, floor, membership } => match self.check_descent().await {
-                    Some(latest) => return self.join(latest, vote, floor, membership).await,
-                    None => sleep(BEAT).await,
+                    Some(latest) if self.join(latest, vote, floor, membership).await? => return Ok(()),
+                    _ => sleep(BEAT).await,
                 },
                 // Statuses from different moments can look like lost entries, so all are asked for again.
                 Finding::Refound { .. } if !is_second_round => (since, is_second_round) = (Instant::now(), true),
                 Finding::Refound { term } => {
                     let era = Generation::of(term).dated(self.layout_generation(), context.now_us() / 1_000_000);
-                    return self.refound(era.first_term()).await;
+                    if self.refound(era.first_term()).await? {
+                        return Ok(());
+                    }
                 }
                 Finding::Waiting(_) if began.elapsed() < Duration::from_secs(3) => {
                     context.view.hurry();
@@ -202,13 +204,14 @@ impl Replica {
         Ok(self.log.log_id(id.index).map_or(Some(id.index) < self.log.purged().index(), |own| own == id))
     }
 
+    /// Returns false if it has to be tried again.
     async fn join(
         self: &Arc<Self>,
         latest: Generation,
         vote: Option<Vote>,
         floor: Option<LogId>,
         membership: Membership,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let context = &self.context;
         let rejoin = Rejoin {
             latest,
@@ -234,8 +237,8 @@ impl Replica {
         blocking(move || replica.log.remember(membership)).await?;
         *self.floor.lock() = floor;
         match vote.filter(|vote| self.log.vote() != Some(*vote)) {
-            Some(vote) => self.log.save_vote(vote).await,
-            None => Ok(()),
+            Some(vote) => self.log.save_vote(vote).await.map(|()| true),
+            None => Ok(true),
         }
     }
 
@@ -249,19 +252,31 @@ impl Replica {
         generation_of(self.context.seen_commit(self.group).map(|(commit, _)| commit)).max(of_layout.unwrap_or_default())
     }
 
-    /// Writes the only entries that an era's first term ever has.
-    async fn refound(&self, term: u64) -> io::Result<()> {
-        let (context, next) = (&self.context, self.log.last().next_index());
-        let term = term.max(self.witnessed_generation().next_start(0).first_term());
+    /// Writes the only entries that an era's first term ever has. Returns false, and changes nothing, while the bucket is away.
+    async fn refound(self: &Arc<Self>, term: u64) -> io::Result<bool> {
+        let (context, resumption) = (&self.context, self.resumption().await);
+        let Ok(resumption) = resumption.inspect_err(|error| {
+            let advice = "if the bucket is lost for good, start this node without --bucket";
+            throttled!(warn, shard = self.group, %error, "a shard goes on once it has read its record in the bucket; {advice}");
+        }) else {
+            sleep(BEAT * 4).await;
+            return Ok(false);
+        };
+        let published = generation_of(resumption.as_ref().and_then(|it| it.base.last));
+        let term = term.max(self.witnessed_generation().max(published).next_start(0).first_term());
         tracing::warn!(
             group = self.group,
             "nodes that may hold later entries are gone; the group goes on from this replica"
         );
         *self.joined.generation.lock() = Generation::of(term);
         self.log.save_vote(Vote::new(term, context.id)).await?;
+        if let Some(resumption) = resumption {
+            self.resume_from(resumption, term).await?;
+        }
         let (nodes, is_fleet) = (std::slice::from_ref(&context.address), self.index.is_none());
+        let next = self.log.last().next_index();
         self.log.append(refounding_entries(log_id(term, context.id, next), nodes, is_fleet, context.now_us()), || {});
-        self.log.flush().await
+        self.log.flush().await.map(|()| true)
     }
 
     /// In order, the positions at which the group was founded anew, unless traces that it lost then would have expired by now.

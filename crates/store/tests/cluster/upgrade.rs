@@ -1,6 +1,6 @@
 //! Stores that released versions wrote open whole. `tests/stored/make.py` made them, and saved each version's answers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::time::Duration;
 
@@ -151,16 +151,14 @@ async fn a_bucket_of_0_8_0_alone_restores_all_that_had_moved() {
     let answers = unpack(&mut cluster, "0.8.0");
     cluster.empty(&[0]).await;
     cluster.restore(&[format!("file://{}/bucket", cluster.dir.path().display()).into()]).await;
-    let mut traces = BTreeSet::new();
-    for (old, path) in answers.iter().filter(|(_, path)| path.starts_with("traces/")) {
+    // These are the first twenty of `make.py`. One of them is kept, and one is deleted.
+    for number in 1..=20 {
+        let trace = format!("traces/{:032x}", 0x9E37_79B9_7F4A_7C15_F39C_C060_5CED_C835_u128.wrapping_mul(number));
+        let (old, path) = answers.iter().rfind(|(_, path)| path.starts_with(&trace)).unwrap();
         let new = cluster.answer(0, &format!("/api/v1/{path}")).await.1;
-        if new["state"] != "maybe_lost" {
-            let same = ["resourceSpans", "expires_at", "state"].iter().all(|field| covers(&new[field], &old[field]));
-            assert!(same, "{path}: {new}");
-            traces.insert(path.split('?').next());
-        }
+        let same = ["resourceSpans", "expires_at", "state"].iter().all(|field| covers(&new[field], &old[field]));
+        assert!(same, "{path}: {new}");
     }
-    assert_eq!(traces.len(), 20, "one of them is kept, and one is deleted");
 }
 
 #[tokio::test]

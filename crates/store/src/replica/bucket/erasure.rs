@@ -95,7 +95,10 @@ impl Replica {
         });
         held.extend(looking.await?);
         // A move may have taken a trace from the log meanwhile, but the index keeps its key.
-        if held.is_empty() { Ok(()) } else { self.mark(held.into_iter().collect(), mark).await?.map_err(Unavailable) }
+        if !held.is_empty() {
+            self.mark(held.into_iter().collect(), mark).await?.map_err(Unavailable)?;
+        }
+        self.check_whole(&moved)
     }
 
     /// Each trace is erased at once, and again a period later, in case a deposed leader has uploaded it meanwhile.

@@ -11,7 +11,11 @@ mod pace;
 mod publish;
 mod quiet;
 mod release;
+mod resumption;
 mod revising;
+mod sparing;
+mod survey;
+mod watches;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,7 +24,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use backtrail_api::{Absence, Docket, Entered, Revision, Unavailable, Whole};
-use backtrail_archive::{Card, Error, Folder, Marks, Name, Reach, Shelf};
+use backtrail_archive::{Card, Decrees, Error, Folder, Marks, Name, Reach, Shelf, decode};
 use backtrail_model::TraceId;
 use backtrail_node::throttled;
 use backtrail_pack::Extent;
@@ -29,9 +33,10 @@ use futures::{StreamExt, stream};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::release::owner_of;
 pub(super) use self::revising::WithMoved;
 use super::Replica;
 use super::lookup::Lookup;
@@ -45,6 +50,8 @@ const CATCH_UP: Duration = Duration::from_millis(400);
 /// For all the cards of one question.
 const CARDS_PATIENCE: Duration = Duration::from_millis(2500);
 const CARDS_AT_ONCE: usize = 64;
+/// How often a replica looks for an object that it needs and the bucket lacks.
+const LOST_OBJECT_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +107,10 @@ pub struct Shelving {
     pub(super) service: quiet::Service,
     /// Held while a move is under way.
     moving: tokio::sync::Mutex<()>,
-    /// Held while a mark commits, and from the last look at the marks until an expiry commits.
+    revised: tokio::sync::Mutex<sparing::Revised>,
+    /// What this replica last wrote to its shard's record.
+    published: parking_lot::Mutex<Option<publish::News>>,
+    /// Held while a mark commits, and from the last look at what must be spared until an expiry commits.
     pub(super) marking: tokio::sync::Mutex<()>,
 }
 
@@ -175,7 +185,11 @@ impl Replica {
         let mut applied = self.applied.subscribe();
         loop {
             let is_outdated = |_: &_| self.last_move().map(|(_, it)| it.manifest) != self.shelving.shelf.borrow().name;
-            applied.wait_for(is_outdated).await.ok();
+            let is_whole = self.shelving.shelf.borrow().unread.is_none();
+            tokio::select! {
+                _ = applied.wait_for(is_outdated) => {}
+                () = sleep(LOST_OBJECT_PAUSE), if !is_whole => {}
+            }
             let failure = self.stock(&folder).await.err();
             self.shelving.failure.lock().clone_from(&failure);
             if let Some(error) = failure {
@@ -212,35 +226,42 @@ impl Replica {
 
     async fn stock(&self, folder: &Folder) -> Result<(), Error> {
         let (before, Some(index)) = (self.shelving.shelf.borrow().clone(), &self.index) else { return Ok(()) };
-        let Some((_, moved)) = self.last_move().filter(|(_, it)| Some(it.manifest) != before.name) else {
-            return Ok(());
-        };
-        let expiry = &self.context.expiry_by_clock();
-        let shelf = Arc::new(before.succeeded_by((moved.manifest, moved.through), folder, expiry).await?);
-        if shelf.manifest.decrees != before.manifest.decrees {
+        let Some((_, moved)) = self.last_move() else { return Ok(()) };
+        let mut shelf = before.succeeded_by(moved.manifest, folder).await?;
+        if shelf.manifest.decrees != before.manifest.decrees || before.unread.is_some() || shelf.unread.is_some() {
             let docket = Docket::default();
-            for name in shelf.manifest.decrees.iter().map(|decrees| decrees.name) {
-                let decrees: Vec<Entered> = match folder.get(name).await {
-                    Err(error) if error.is_expiry(expiry) => continue,
-                    bytes => backtrail_archive::decode(name, &bytes?)?,
-                };
-                decrees.iter().for_each(|entered| docket.enter(entered));
+            for Decrees { name, unix_us } in shelf.manifest.decrees.clone() {
+                match folder.get(name).await {
+                    Err(error) if error.is_loss() => shelf = shelf.without_decree(unix_us, error),
+                    bytes => decode::<Vec<Entered>>(name, &bytes?)?.iter().for_each(|entered| docket.enter(entered)),
+                }
             }
             index.docket.set_moved(docket, moved.through);
+        }
+        if let Some((_, error)) = &shelf.unread {
+            throttled!(warn, shard = self.group, %error, "some moved traces get 503 until that object is put back");
+        }
+        if (shelf.name, &shelf.unread_parts) == (before.name, &before.unread_parts) {
+            return Ok(());
         }
         // The leader's next move waits for this shelf, so none of its copies is removed. A replay's later moves do not wait.
         if self.applied() >= self.log.committed_at_start() && self.last_move().is_some_and(|(_, last)| last == moved) {
             folder.tidy(&shelf).await;
         }
-        self.shelving.shelf.send_replace(shelf);
+        self.shelving.shelf.send_replace(shelf.into());
         Ok(())
     }
 
-    /// The shelf of the last move, once this replica has applied the position.
+    /// The shelf of the last move, once this replica has applied the position. It may have [unread parts](Shelf::unread_parts).
     pub async fn shelf(&self, applied: u64) -> Result<Arc<Shelf>, Unavailable> {
         let shelf = self.shelf_or_unread(applied).await?;
+        if shelf.unread_parts.is_empty() { self.check_whole(&shelf).map(|()| shelf) } else { Ok(shelf) }
+    }
+
+    /// It comes before anything is concluded from a trace's absence from the shelf.
+    fn check_whole(&self, shelf: &Shelf) -> Result<(), Unavailable> {
         let problem = |why| self.problem(format!("cannot read what its shard has moved to the bucket: {why}"));
-        shelf.unread.as_ref().map_or(Ok(shelf.clone()), |(_, why)| Err(problem(why)))
+        shelf.unread.as_ref().map_or(Ok(()), |(_, why)| Err(problem(why)))
     }
 
     /// The same, but it gives an [unread](Shelf::unread) one if the objects cannot be had.
@@ -289,12 +310,28 @@ impl Replica {
         known: u64,
     ) -> Result<Vec<Whole>, Unavailable> {
         let cards = cards(&shelf, &self.marks(), traces.clone(), false).await;
-        if cards.iter().all(|cards| cards.as_ref().is_ok_and(Vec::is_empty)) {
+        let lack = self.check_whole(&shelf).err();
+        if lack.is_none() && cards.iter().all(|cards| cards.as_ref().is_ok_and(Vec::is_empty)) {
             return Ok(vec![Ok(Vec::new()); traces.len()]);
         }
         let histories = self.histories(traces.clone()).await?;
+        let may_be_unread = |cards: &[_], history: &History| {
+            cards.is_empty() && !matches!(history, History::Deleted(_)) && history.clone().revisions().is_empty()
+        };
+        // Another replica may have a copy of the object.
+        if let Some(lack) = lack.clone()
+            && cards
+                .iter()
+                .zip(&histories)
+                .all(|(cards, it)| cards.as_ref().is_ok_and(|cards| may_be_unread(cards, it)))
+        {
+            return Err(lack);
+        }
         self.look_up(move |lookup| {
-            let whole = |((trace, cards), history)| match cards {
+            let whole = |((trace, cards), history): ((_, Result<Vec<_>, _>), _)| match cards {
+                Ok(cards) if let Some(lack) = lack.as_ref().filter(|_| may_be_unread(&cards, &history)) => {
+                    Ok(Err(lack.clone()))
+                }
                 Ok(cards) => join(&lookup, &shelf, (trace, cards, history), known).map(Ok),
                 Err(error) => Ok(Err(Unavailable::from(error))),
             };
@@ -311,14 +348,13 @@ impl Replica {
         }
         let (shelf, mut open) = (self.shelf_or_unread(0).await?, Vec::from_iter(all.iter_mut()));
         open.retain(|(_, filed)| filed.is_none());
-        let is_lost = |error: &Error| matches!(error, Error::Missing(_) | Error::Damaged(_));
-        if let Some((_, why)) = shelf.unread.as_ref().filter(|(_, why)| !is_lost(why)) {
+        if let Some((_, why)) = shelf.unread.as_ref().filter(|(_, why)| !why.is_loss()) {
             return Err(why.clone().into());
         }
         let cards = cards(&shelf, &Marks::default(), open.iter().map(|(trace, _)| *trace).collect(), true).await;
         for ((_, filed), cards) in open.into_iter().zip(cards) {
             *filed = match cards {
-                Err(error) if is_lost(&error) => None,
+                Err(error) if error.is_loss() => None,
                 cards => filed_on(cards?),
             };
         }
@@ -335,6 +371,9 @@ impl Replica {
             return Ok(());
         }
         let shelf = self.shelf(0).await?;
+        if !absences.iter().all(|absence| matches!(absence, Absence::Deleted(_))) {
+            self.check_whole(&shelf)?;
+        }
         // The log calls a moved trace expired. The asker would have found it, had it been given the bucket.
         for cards in cards(&shelf, &self.marks(), traces.into(), false).await {
             cards?.is_empty().then_some(()).ok_or_else(|| self.problem("has moved the trace to its bucket"))?;

@@ -8,79 +8,34 @@
 //! Nothing is committed before the last step. So a move that fails or loses its leader leaves only objects that nothing names.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_api::{Api, Entered, Repacked, Revision, Unavailable};
-use backtrail_archive::{Built, Card, Decrees, FIRST_VERSION, Folder, Manifest, Mark, Name, PartWriter, Prefix, Shelf};
+use backtrail_archive::{Built, Card, Decrees, FIRST_VERSION, Folder, Manifest, Name, PartWriter, Prefix, Shelf};
 use backtrail_model::TraceId;
 use backtrail_model::version::Version;
 use backtrail_node::throttled;
-use backtrail_pack::{Directory, Part};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
 use tokio::time::timeout;
 
+use super::sparing::Spared;
+use super::survey::Survey;
 use super::{CARDS_AT_ONCE, Moved, cards, stays_on};
 use crate::agreement::micros;
 use crate::blocking;
-use crate::raft::{Command, Note, node_id};
+use crate::raft::{Note, node_id};
 use crate::replica::Replica;
 use crate::shard;
 
-/// A move's parts are built in memory, so its range ends at about this many bytes of packs, or traces.
-const MOST_BYTES: usize = 128 << 20;
-const MOST_TRACES: usize = 65_536;
+/// A part expires with its newest trace, so a move's range covers at most this much time.
+const LONGEST_RANGE: Duration = Duration::from_mins(10);
 /// A pack with a claimed trace waits, and so do the fresh traces in it. An upload under the claim gets only this long.
 const CLAIMED_PATIENCE: Duration = Duration::from_secs(1);
 const CLAIMS_A_MOVE: usize = 3;
-
-/// What a range of the log holds.
-#[derive(Default)]
-struct Survey {
-    /// The last position that it covers.
-    through: u64,
-    /// Those with a seal or a chunk, each with the position of its last seal. A chunk's may be anywhere after it, and counts as last.
-    written: BTreeMap<TraceId, u64>,
-    /// Those with a seal.
-    sealed: BTreeSet<TraceId>,
-    /// Each with the date of its refusal.
-    refused: BTreeMap<TraceId, u64>,
-    decrees: Vec<Entered>,
-    last_body: u64,
-    bytes: usize,
-}
-
-impl Survey {
-    fn add(&mut self, command: &Command, position: u64) -> std::io::Result<()> {
-        match command.read_note()? {
-            Note::Written(places) | Note::WrittenHead(places, _) => {
-                let entries = Directory::parse(&command.pack).map_err(std::io::Error::other)?.entries;
-                self.bytes += entries.last().map_or(0, |last| last.location.block.range().end);
-                for entry in places.iter().filter_map(|&place| entries.get(place as usize)) {
-                    let (is_seal, last) =
-                        (matches!(entry.part, Part::Seal { .. }), self.written.entry(entry.trace).or_default());
-                    *last = if is_seal { position.max(*last) } else { u64::MAX };
-                    self.sealed.extend(is_seal.then_some(entry.trace));
-                }
-            }
-            Note::Refusals(filed) => self.refused.extend(filed.into_keys().map(|trace| (trace, command.unix_us))),
-            Note::Decree(decree, after) => {
-                self.decrees.push(Entered { position, committed_unix_us: command.unix_us, after, decree: *decree })
-            }
-            Note::Body => self.last_body = position,
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn is_full(&self) -> bool {
-        self.bytes >= MOST_BYTES || self.written.len() + self.refused.len() >= MOST_TRACES
-    }
-}
 
 /// A move that is under way.
 struct Move<'a> {
@@ -120,12 +75,10 @@ impl Replica {
         self.release_moved(agreement).await.ok();
 
         let (mut manifest, expiry) = (shelf.manifest.clone(), self.context.expiry(agreement));
-        let is_expired = |part: &&backtrail_archive::Part| part.listing.has_expired(&expiry);
-        let expired = Vec::from_iter(shelf.parts.iter().filter(is_expired).cloned());
-        let kept = self.kept_in(&expired);
-        manifest.expire(&expiry, |number| kept.contains_key(&number));
+        let spared = self.spared(&shelf, &expiry, Vec::new()).await?;
+        self.expire_parts((&shelf, &mut manifest), &expiry, &spared);
         let prefix = Prefix::at(self.owner()?, agreement.unix_us);
-        let trimmed = self.trim_to_kept(folder, (&shelf, &mut manifest), &kept, prefix).await;
+        let trimmed = self.trim(folder, (&shelf, &mut manifest), &spared, prefix).await;
         let mut refoundings = self.moved_refoundings();
         refoundings.retain(|_, unix_us| *unix_us >= agreement.expired_before_us);
         let after = manifest.through.max(self.horizon().position);
@@ -135,7 +88,8 @@ impl Replica {
         let find_due = move || {
             let last_older = |before_us| replica.log.last_older(after, before_us, now_us);
             // An entry with no date passes for as old as its segment, and the last move's own must not call for another.
-            replica.log.first_date(after + 1..last_older(overdue_us)? + 1).and_then(|_| last_older(due_us))
+            let first_us = replica.log.first_date(after + 1..last_older(overdue_us)? + 1)?;
+            last_older(due_us.min(first_us.saturating_add(micros(LONGEST_RANGE))))
         };
         let mut due = blocking(find_due).await.filter(|_| self.has_served_for(settings.served) || !self.can_wait());
         let unseen = self.applied().next_index();
@@ -145,6 +99,9 @@ impl Replica {
             let replica = self.clone();
             due = blocking(move || replica.log.first_date(after + 1..position)).await.map(|_| position - 1);
             survey = self.survey(after + 1..due.unwrap_or(after) + 1, Survey::is_full).await?;
+        }
+        if self.may_continue_unread(&shelf, &survey).await? {
+            (due, survey) = (None, Survey::default());
         }
         let waiting = |trace| self.problem(format!("waits for trace {trace}, which is still being revised"));
         if due.is_none() && manifest == shelf.manifest && refoundings == self.moved_refoundings() {
@@ -207,7 +164,8 @@ impl Replica {
                 refoundings.insert(position, self.date_after(position).await.unwrap_or(now_us));
             }
             let _marking = self.shelving.marking.lock().await;
-            if self.kept_in(&expired) != kept {
+            let in_flight = self.claims.all().into_iter().filter(|trace| !it.traces.contains(trace)).collect();
+            if !self.spared(&shelf, &expiry, in_flight).await?.is_within(&spared) {
                 return Ok(());
             }
             if it.oldest <= self.horizon().position || !self.losses().void.is_subset(&void) {
@@ -235,34 +193,35 @@ impl Replica {
         Ok(revisited)
     }
 
+    /// Whether the range may have a later seal of a trace in an unread part. A move would leave that seal out.
+    async fn may_continue_unread(self: &Arc<Self>, shelf: &Shelf, survey: &Survey) -> Result<bool, Unavailable> {
+        let marks = self.marks();
+        let sealed = survey.sealed.iter().copied().take_while(|_| shelf.unread.is_some());
+        let unfound = sealed.filter(|&trace| !shelf.may_hold(trace) && !marks.is_deleted(trace)).collect();
+        Ok(self.unmarked_histories(unfound).await?.into_iter().any(|history| history.revisions().is_empty()))
+    }
+
     async fn date_after(self: &Arc<Self>, position: u64) -> Option<u64> {
         let (replica, end) = (self.clone(), self.applied().next_index());
         blocking(move || replica.log.first_date(position + 1..end)).await
     }
 
-    /// By their numbers, those of the parts that have kept traces, with the traces.
-    fn kept_in(&self, parts: &[backtrail_archive::Part]) -> BTreeMap<u32, Vec<TraceId>> {
-        let wanted = self.marks().with(Mark::Kept).take_while(|_| !parts.is_empty()).map(|(trace, _)| trace).collect();
-        let of_traces = parts.iter().filter(|part| part.listing.class.is_some());
-        of_traces.map(|part| (part.listing.number, part.among(&wanted))).filter(|(_, kept)| !kept.is_empty()).collect()
-    }
-
-    /// Replaces each of these expired parts with one that has only its kept traces. One that cannot be read stays whole.
+    /// Replaces each of these expired parts with one that has only the traces that it is spared for. One that cannot be read stays whole.
     ///
     /// Returns each new part's number by the old one's.
-    async fn trim_to_kept(
+    async fn trim(
         &self,
         folder: &Folder,
         (shelf, manifest): (&Shelf, &mut Manifest),
-        kept: &BTreeMap<u32, Vec<TraceId>>,
+        Spared(spared): &Spared,
         prefix: Prefix,
     ) -> BTreeMap<u32, u32> {
         let mut trimmed = BTreeMap::new();
-        let parts = kept.iter().filter_map(|(&number, traces)| Some((shelf.part(number)?, traces)));
+        let parts = spared.iter().filter_map(|(&number, traces)| Some((shelf.part(number)?, traces)));
         for (part, traces) in Vec::from_iter(parts.filter(|(part, traces)| part.traces() > traces.len())) {
             let trim = async {
-                let built =
-                    self.api()?.extract(self.context.view.cluster_version(), part.clone(), traces.clone()).await?;
+                let (version, traces) = (self.context.view.cluster_version(), traces.iter().copied().collect());
+                let built = self.api()?.extract(version, part.clone(), traces).await?;
                 Ok::<_, Unavailable>(built.upload(folder, prefix, manifest.parts_made + 1).await?)
             };
             match trim.await {
@@ -273,7 +232,7 @@ impl Replica {
                     manifest.parts.push(listing);
                 }
                 Err(error) => {
-                    throttled!(warn, shard = self.group, %error, "a part with a kept trace stays whole for now")
+                    throttled!(warn, shard = self.group, %error, "an expired part with a trace that is needed stays whole for now")
                 }
             }
         }
@@ -298,32 +257,6 @@ impl Replica {
             finders.extend(answers.next().await.ok_or_else(problem)?);
         }
         Ok(())
-    }
-
-    async fn survey(
-        self: &Arc<Self>,
-        mut range: Range<u64>,
-        is_enough: fn(&Survey) -> bool,
-    ) -> Result<Survey, Unavailable> {
-        let mut survey = Survey::default();
-        while !range.is_empty() && !is_enough(&survey) {
-            let (mut entries, first) = (self.read_heads(range.clone()).await, range.start);
-            if entries.is_empty() {
-                entries = self
-                    .entries(range.clone())
-                    .await
-                    .map_err(|_| self.problem(format!("cannot read position {first}")))?;
-            }
-            for entry in entries {
-                let added = Command::of(&entry).map_or(Ok(()), |command| survey.add(command, entry.log_id.index));
-                added.map_err(|error| self.problem(error))?;
-                (survey.through, range.start) = (entry.log_id.index, entry.log_id.index + 1);
-                if is_enough(&survey) {
-                    break;
-                }
-            }
-        }
-        Ok(survey)
     }
 }
 

@@ -24,7 +24,7 @@ const LONGEST_PERIOD: Duration = Duration::from_secs(60);
 const BYTES_A_PERIOD: usize = 4 << 20;
 
 /// A group publishes at once when any of this changes.
-type News = (Leader, Option<u64>, Arc<Marks>);
+pub(super) type News = (Leader, Option<u64>, Arc<Marks>);
 
 /// Takes a shard's series away when its replica closes.
 struct Gauges<'a>(&'a NodeBucket, String);
@@ -36,9 +36,17 @@ impl Drop for Gauges<'_> {
 }
 
 impl Replica {
+    pub(super) fn news(&self, leader: Leader) -> News {
+        (leader, self.last_move().map(|(position, _)| position), self.marks())
+    }
+
+    pub(super) fn has_published(&self, news: &News) -> bool {
+        self.shelving.published.lock().as_ref() == Some(news)
+    }
+
     pub(super) async fn keep_publishing(self: &Arc<Self>) {
         let Some(settings) = &self.context.bucket else { return };
-        let (mut pause, mut last, mut due_us) = (BEAT, None::<News>, 0_u64);
+        let (mut pause, mut due_us) = (BEAT, 0_u64);
         let (mut gauges, mut lacks_since_us) = (None, None);
         loop {
             beat::next(pause).await;
@@ -49,13 +57,14 @@ impl Replica {
                 continue;
             };
             let (now_us, period) = (agreement.unix_us, settings.period().min(LONGEST_PERIOD));
-            let news = Some((leader, self.last_move().map(|(position, _)| position), self.marks()));
+            let news = self.news(leader);
             // The agreed time may jump back.
-            if news != last || !(due_us.saturating_sub(10 * micros(period))..due_us).contains(&now_us) {
+            if !self.has_published(&news) || !(due_us.saturating_sub(10 * micros(period))..due_us).contains(&now_us) {
                 match Box::pin(self.publish(settings, &mut lacks_since_us)).await {
                     Ok(bytes) => {
                         let periods = bytes.div_ceil(BYTES_A_PERIOD).clamp(1, 10) as u64;
-                        (pause, last, due_us) = (BEAT, news, now_us + periods * micros(period));
+                        (pause, due_us) = (BEAT, now_us + periods * micros(period));
+                        *self.shelving.published.lock() = Some(news);
                     }
                     Err(error) => {
                         pause = LONGEST_PAUSE.min(pause * 2);

@@ -1,6 +1,6 @@
 //! A trace stays in the log while its coordinator may still revise it.
 //!
-//! An heir finds its watches only in the log, and a moved trace's next revision needs the bucket.
+//! A moved trace's next revision needs the bucket.
 //! So a trace moves only once it has been quiet for longer than a watch, in a time when its shard could take seals. A trace that
 //! is never quiet holds up the later ones, until the disks are half full.
 

@@ -3,25 +3,29 @@
 use std::sync::Arc;
 
 use backtrail_api::Unavailable;
-use backtrail_archive::{Bucket, Error, Folder, Prefix, Shelf};
+use backtrail_archive::{Bucket, Folder, Prefix, Shelf};
 use futures::future::try_join_all;
 use openraft::LogIdOptionExt;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::agreement::{Agreement, micros};
 use crate::blocking;
+use crate::cluster_id::ClusterId;
 use crate::placement::max_body_age;
 use crate::protocol::Inner;
-use crate::raft::Command;
+use crate::raft::{Command, Group};
 use crate::replica::Replica;
 use crate::replica::expiry::horizon_at;
 
+/// See [`Prefix::owner`].
+pub fn owner_of(cluster: ClusterId, shard: Group) -> u64 {
+    xxh3_64(format!("{cluster}/{shard}").as_bytes())
+}
+
 impl Replica {
-    /// See [`Prefix::owner`].
     pub(super) fn owner(&self) -> Result<u64, Unavailable> {
         let cluster = Some(self.context.layout()?.cluster).filter(|cluster| cluster.is_named());
-        let cluster = cluster.ok_or_else(|| self.problem("waits for its cluster's ID"))?;
-        Ok(xxh3_64(format!("{cluster}/{}", self.group).as_bytes()))
+        Ok(owner_of(cluster.ok_or_else(|| self.problem("waits for its cluster's ID"))?, self.group))
     }
 
     /// Those whose objects this shard may delete and change: its own, and unless it is a trial those that it has inherited.
@@ -33,7 +37,7 @@ impl Replica {
     /// Fails unless the bucket has the shard's manifest. A mistyped bucket would take parts, and pass for one that is erased.
     pub(super) async fn check_same_bucket(&self, bucket: &Bucket, shelf: &Shelf) -> Result<(), Unavailable> {
         let Some(name) = shelf.name else { return Ok(()) };
-        if Error::Missing(name).is_expiry(self.context.expiry_by_clock()) || bucket.has(&name.to_string()).await? {
+        if bucket.has(&name.to_string()).await? {
             return Ok(());
         }
         Err(self.problem(format!("has moved traces to another bucket than this, which lacks {name}: check --bucket")))
@@ -41,11 +45,14 @@ impl Replica {
 
     /// As the leader, deletes expired objects, unless it has `swept` in this hour.
     pub(super) async fn sweep(&self, folder: &Folder, swept: &mut Option<Prefix>) -> Result<(), Unavailable> {
-        let (Ok(_), Ok(agreement), Ok(owner)) = (self.leadership(), self.agreement(), self.owner()) else {
+        let (Ok(leader), Ok(agreement), Ok(owner)) = (self.leadership(), self.agreement(), self.owner()) else {
             return Ok(());
         };
         let hour = Some(Prefix::at(owner, agreement.unix_us));
-        if *swept != hour && self.last_move().is_some() {
+        // A restore goes by the record, which must not name an object that is gone.
+        let is_published = || self.has_published(&self.news(leader));
+        if *swept != hour && self.last_move().is_some() && (self.context.layout()?.cluster.is_trial() || is_published())
+        {
             // A deposed leader's shelf may lack a part that is kept.
             let shelf = self.shelf(self.barrier().await?.index).await?;
             for owner in self.owners(&shelf)? {
@@ -56,14 +63,15 @@ impl Replica {
         Ok(())
     }
 
-    /// A body stays until every shard has moved the heads that can name it. The log is the forwarder's queue, so it also stays
-    /// until that has passed it, for as long as the disks have room.
+    /// A body stays until every shard has moved the heads that can name it. While the disks have room, the log also stays
+    /// until forwarding has passed it, and until no heir needs its watches.
     pub(super) async fn release_moved(self: &Arc<Self>, agreement: Agreement) -> Result<(), Unavailable> {
         let after = self.horizon().position;
         let Some((_, moved)) = self.last_move().filter(|(_, moved)| moved.through > after) else { return Ok(()) };
         let mut position = moved.through;
         if self.has_room_for(|disk| disk.is_roomy()) {
             position = position.min(self.passed_by_forwarding(position).await);
+            position = self.end_before_inherited(after, position).await?;
         }
         if position <= after {
             return Ok(());

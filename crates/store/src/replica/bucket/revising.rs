@@ -56,7 +56,7 @@ impl Catalog for WithMoved<'_> {
 impl Replica {
     /// Those of the traces that may have moved. It asks the bucket nothing.
     ///
-    /// Without its shelf, a replica goes by its index, which calls a moved trace expired.
+    /// Without all of its shelf, a replica goes by its index, which calls a moved trace expired.
     pub async fn maybe_moved(
         self: &Arc<Self>,
         traces: impl Iterator<Item = TraceId>,
@@ -71,7 +71,8 @@ impl Replica {
             return Ok(traces);
         }
         let histories = self.unmarked_histories(traces.clone()).await?;
-        Ok(traces.into_iter().zip(histories).filter(|(_, it)| *it == History::Expired).map(|(it, _)| it).collect())
+        let may_have_moved = |(trace, history): &(_, _)| *history == History::Expired || shelf.may_hold(*trace);
+        Ok(traces.into_iter().zip(histories).filter(may_have_moved).map(|(trace, _)| trace).collect())
     }
 
     /// For the seals among the entries. Their claims keep those traces from moving meanwhile.
@@ -84,9 +85,11 @@ impl Replica {
         let fetch = |&trace: &TraceId| {
             let replica = self.clone();
             self.in_a_moment(async move {
+                // An expiry that has not seen this trace's claim commits first.
+                drop(replica.shelving.marking.lock().await);
                 let shelf = replica.shelf(0).await?;
                 let cards = cards(&shelf, &replica.marks(), vec![trace], false).await.remove(0)?;
-                Ok(stays_on(&shelf, cards).pop().unwrap_or_default())
+                stays_on(&shelf, cards).pop().map_or_else(|| replica.check_whole(&shelf).map(|()| Vec::new()), Ok)
             })
         };
         let seals = join_all(traces.iter().map(fetch)).await;

@@ -56,7 +56,7 @@ impl Rig {
         Some(time("expires_at")?.duration_since(time("stored_at").unwrap()).unwrap().as_secs() / DAY_S as u64)
     }
 
-    async fn is_in_bucket(&self, secret: &Secret) -> bool {
+    pub(super) async fn is_in_bucket(&self, secret: &Secret) -> bool {
         self.objects.all().await.iter().any(|(_, content)| secret.is_in(content))
     }
 

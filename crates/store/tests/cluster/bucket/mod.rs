@@ -3,12 +3,15 @@
 mod answers;
 mod expiry;
 mod faults;
+mod heirs;
 mod known_limits;
 mod marks;
 mod objects;
 mod restoring;
+mod resuming;
 mod revising;
 mod s3;
+mod sparing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -66,6 +69,15 @@ impl Rig {
     async fn restart_all(&mut self) {
         let nodes = self.cluster.up();
         self.cluster.crash_together(&nodes).await;
+        nodes.into_iter().for_each(|node| self.cluster.run(node));
+        self.cluster.settle().await;
+    }
+
+    /// Lets the time pass while the nodes are down. Running nodes would take it for a jump, since each other's readings lag.
+    async fn skip_while_down(&mut self, seconds: i64) {
+        let nodes = self.cluster.up();
+        self.cluster.crash_together(&nodes).await;
+        self.skip(seconds);
         nodes.into_iter().for_each(|node| self.cluster.run(node));
         self.cluster.settle().await;
     }

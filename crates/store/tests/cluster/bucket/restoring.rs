@@ -11,7 +11,7 @@ use crate::harness::{copy, files, until};
 
 impl Rig {
     /// Until each shard's record in the bucket has all that has moved.
-    async fn until_published(&self, shards: u32) {
+    pub(super) async fn until_published(&self, shards: u32) {
         for shard in 0..shards {
             // The gauge of before the clocks skipped would pass too.
             tokio::time::sleep(std::time::Duration::from_secs(1)).await;
@@ -20,7 +20,7 @@ impl Rig {
     }
 }
 
-fn url(folder: &Path) -> std::path::PathBuf {
+pub(super) fn url(folder: &Path) -> std::path::PathBuf {
     format!("file://{}", folder.display()).into()
 }
 
@@ -117,6 +117,9 @@ async fn disks_that_go_back_deny_no_trace_and_delete_none_of_the_objects_that_th
     let in_new = std::mem::replace(&mut rig.writer.stored, in_old);
     (0..3).for_each(|node| copy(&old[node], &rig.cluster.data(node)));
     resume(&mut rig).await;
+    // A shard that learns of the rollback before it runs again goes on from the bucket's record, and so has the later traces.
+    let (mut later, is_resumed) = (later.clone(), rig.cluster.read(0, later[0], "1").await.is_ok());
+    rig.writer.stored.extend(later.extract_if(.., |_| is_resumed).map(|trace| (trace, in_new[&trace].clone())));
     rig.cluster.check_maybe_lost(later.clone()).await;
     rig.store(2).await;
     rig.skip(3 * HOUR_S);
