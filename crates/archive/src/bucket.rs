@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use backtrail_model::{Category, Unavailable};
@@ -12,12 +13,15 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// A request may take this long, and as much longer as its bytes take at [`LEAST_BYTES_PER_S`].
 const PATIENCE: Duration = Duration::from_secs(2);
 const LEAST_BYTES_PER_S: f64 = 4e6;
+/// Each transfer of this size or more that runs out of time halves that rate for the next, up to so many times.
+const LARGE_BYTES: u64 = 64 << 10;
+const MOST_HALVINGS: u32 = 5;
 pub(crate) const LISTING_PATIENCE: Duration = Duration::from_secs(60);
 /// See [`crate::Location::attach`].
 pub(crate) const MARKER: &str = "backtrail-bucket";
@@ -170,32 +174,46 @@ impl<K> Weighter<K, Bytes> for Len {
     }
 }
 
-/// Clones share their cache.
+/// Clones share their cache, and what they have learned of the link.
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) objects: Arc<dyn ObjectStore>,
     pub(crate) needs_marker: bool,
+    /// How often [`LEAST_BYTES_PER_S`] is halved.
+    halvings: Arc<AtomicU32>,
     /// By object, offset and length. It holds only bytes that have passed their check.
     cache: Arc<Cache<(Name, u32, u64), Bytes, Len>>,
-}
-
-/// Gives a request the time for so many bytes.
-pub(crate) async fn timed<T>(len: u64, request: impl Future<Output = T>) -> Result<T, Error> {
-    let patience = PATIENCE + Duration::from_secs_f64(len as f64 / LEAST_BYTES_PER_S);
-    timeout(patience, request).await.map_err(|_| Error::Silent)
-}
-
-async fn within<T>(name: Name, len: u64, request: impl Future<Output = object_store::Result<T>>) -> Result<T, Error> {
-    timed(len, request).await?.map_err(|error| match error {
-        object_store::Error::NotFound { .. } => Error::Missing(name),
-        error => error.into(),
-    })
 }
 
 impl Bucket {
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
         let cache = Cache::with_weighter((CACHE_BYTES / USUAL_CACHED_BYTES) as usize, CACHE_BYTES, Len);
-        Self { objects, needs_marker: false, cache: cache.into() }
+        Self { objects, needs_marker: false, halvings: <_>::default(), cache: cache.into() }
+    }
+
+    /// Gives a request the time for so many bytes.
+    pub(crate) async fn timed<T>(&self, len: u64, request: impl Future<Output = T>) -> Result<T, Error> {
+        let (began, halvings) = (Instant::now(), self.halvings.load(Relaxed));
+        let for_bytes = Duration::from_secs_f64(len as f64 / LEAST_BYTES_PER_S) * (1 << halvings);
+        let answer = timeout(PATIENCE + for_bytes, request).await.map_err(|_| Error::Silent);
+        if len >= LARGE_BYTES && answer.is_err() {
+            self.halvings.fetch_max(MOST_HALVINGS.min(halvings + 1), Relaxed);
+        } else if len >= LARGE_BYTES && began.elapsed() < for_bytes / 4 && began.elapsed() > PATIENCE {
+            // A short transfer says little of the rate, since buffers take its first bytes.
+            self.halvings.fetch_min(halvings.saturating_sub(1), Relaxed);
+        }
+        answer
+    }
+
+    async fn within<T>(
+        &self,
+        (name, len): (Name, u64),
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Error> {
+        self.timed(len, request).await?.map_err(|error| match error {
+            object_store::Error::NotFound { .. } => Error::Missing(name),
+            error => error.into(),
+        })
     }
 
     /// It comes before each write, and before anything is concluded from an object's absence.
@@ -209,13 +227,14 @@ impl Bucket {
     pub async fn put(&self, prefix: Prefix, content: Bytes) -> Result<Name, Error> {
         let name = Name::of(prefix, &content);
         self.check_mounted().await?;
-        timed(name.len, self.objects.put(&name.path(), content.into())).await??;
+        self.timed(name.len, self.objects.put(&name.path(), content.into())).await??;
         self.get(name).await?;
         self.check_mounted().await.map(|()| name)
     }
 
     pub async fn get(&self, name: Name) -> Result<Bytes, Error> {
-        let content = within(name, name.len, async { self.objects.get(&name.path()).await?.bytes().await }).await;
+        let content =
+            self.within((name, name.len), async { self.objects.get(&name.path()).await?.bytes().await }).await;
         if let Err(Error::Missing(_)) = content {
             self.check_mounted().await?;
         }
@@ -236,13 +255,14 @@ impl Bucket {
             // A slice could keep the whole object in the cache.
             Ok(is_intact(&bytes).then(|| Bytes::copy_from_slice(&bytes)))
         };
-        let load = async { within(name, len, get).await?.ok_or(Error::Damaged(name)) };
+        let load = async { self.within((name, len), get).await?.ok_or(Error::Damaged(name)) };
         // Callers of the same range take turns if it fails, and none may wait for all the others.
-        within(name, len, async { Ok(self.cache.get_or_insert_async(&(name, offset, len), load).await) }).await?
+        self.within((name, len), async { Ok(self.cache.get_or_insert_async(&(name, offset, len), load).await) }).await?
     }
 
-    pub(crate) fn uncache(&self, name: Name, Extent { offset, len }: Extent) {
-        self.cache.remove(&(name, offset, len.into()));
+    /// Returns whether the cache had those bytes.
+    pub(crate) fn uncache(&self, name: Name, Extent { offset, len }: Extent) -> bool {
+        self.cache.remove(&(name, offset, len.into())).is_some()
     }
 
     /// Pages that adjoin, in one request.

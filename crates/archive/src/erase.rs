@@ -16,7 +16,7 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
 
-use crate::bucket::{LISTING_PATIENCE, Page, timed};
+use crate::bucket::{LISTING_PATIENCE, Page};
 use crate::part::{Guide, TRAILER_LEN, Wanted};
 use crate::writer::one_block;
 use crate::{Bucket, Card, Error, Name, Prefix, Shelf, unstamp};
@@ -101,7 +101,7 @@ impl Bucket {
     /// `None` if the object is shown to be no part's data. Data whose end is damaged may have any trace.
     async fn guide_in(&self, ObjectMeta { location, size, .. }: &ObjectMeta) -> Result<Option<Guide>, Error> {
         let from = async |start: u64| match start < *size {
-            true => Ok::<_, Error>(timed(size - start, self.objects.get_range(location, start..*size)).await??),
+            true => Ok::<_, Error>(self.timed(size - start, self.objects.get_range(location, start..*size)).await??),
             false => Ok(Bytes::new()),
         };
         if let Some(place) = Guide::place(&from(size.saturating_sub(TRAILER_LEN as u64)).await?, *size)
@@ -117,9 +117,9 @@ impl Bucket {
 
     async fn erase_from(&self, path: &Path, deleted: &Wanted, version: Version) -> Result<(), Error> {
         let download = async || {
-            let found = timed(0, self.objects.get(path)).await??;
+            let found = self.timed(0, self.objects.get(path)).await??;
             let seen = UpdateVersion { e_tag: found.meta.e_tag.clone(), version: found.meta.version.clone() };
-            Ok::<_, Error>((seen, timed(found.meta.size, found.bytes()).await??))
+            Ok::<_, Error>((seen, self.timed(found.meta.size, found.bytes()).await??))
         };
         let ((seen, data), deleted) = (download().await?, deleted.clone());
         let failed = |why| Error::Failed(format!("{path} {why}"));
@@ -133,7 +133,7 @@ impl Bucket {
         (download().await?.1 == data).then_some(()).ok_or(failed("changed between two downloads"))?;
         // A deposed leader's upload must not undo its successor's. A folder has no such condition.
         let upload =
-            |mode: PutMode| timed(new.len() as u64, self.objects.put_opts(path, new.clone().into(), mode.into()));
+            |mode: PutMode| self.timed(new.len() as u64, self.objects.put_opts(path, new.clone().into(), mode.into()));
         match upload(PutMode::Update(seen)).await? {
             Err(object_store::Error::NotImplemented { .. }) => upload(PutMode::Overwrite).await??,
             uploaded => uploaded?,

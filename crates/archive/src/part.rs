@@ -116,11 +116,16 @@ impl Part {
 
     pub async fn block(&self, block: Extent) -> Result<Bytes, Error> {
         let (name, is_known) = (self.listing.data, |bytes: &Bytes| is_intact(bytes) || redirect(bytes).is_some());
-        let bytes = self.bucket.range(name, (block.offset, block.len.into()), is_known).await?;
-        let Some(copy) = redirect(&bytes) else { return Ok(bytes) };
-        // The next erasure changes it.
-        self.bucket.uncache(name, block);
-        Ok(self.bucket.pages(name, &[copy]).await?.remove(0))
+        let read = async || {
+            let bytes = self.bucket.range(name, (block.offset, block.len.into()), is_known).await?;
+            let Some(copy) = redirect(&bytes) else { return Ok(bytes) };
+            Ok(self.bucket.pages(name, &[copy]).await?.remove(0))
+        };
+        match read().await {
+            // A later erasure has zeroed the copy to which the cached redirect leads.
+            Err(Error::Damaged(_)) if self.bucket.uncache(name, block) => read().await,
+            bytes => bytes,
+        }
     }
 
     /// The cards that may meet each of the first `needed` conditions, each with a bit for every condition that it may meet.

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::bucket::{LISTING_PATIENCE, timed};
+use crate::bucket::LISTING_PATIENCE;
 use crate::{Bucket, Error, Manifest, Name, encode};
 
 impl Bucket {
@@ -18,13 +18,13 @@ impl Bucket {
         self.check_mounted().await?;
         let mut content = encode(version, value);
         content.extend(xxh3_64(&content).to_le_bytes());
-        timed(content.len() as u64, self.objects.put(&path.into(), content.into())).await??;
+        self.timed(content.len() as u64, self.objects.put(&path.into(), content.into())).await??;
         Ok(())
     }
 
     pub async fn read_record<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        let found = timed(0, self.objects.get(&path.into())).await??;
-        let content = timed(found.meta.size, found.bytes()).await??;
+        let found = self.timed(0, self.objects.get(&path.into())).await??;
+        let content = self.timed(found.meta.size, found.bytes()).await??;
         let read = || {
             let (stamped, _) = content.split_last_chunk().filter(|(it, sum)| xxh3_64(it).to_le_bytes() == **sum)?;
             crate::unstamp(stamped)
@@ -33,7 +33,7 @@ impl Bucket {
     }
 
     pub async fn remove_record(&self, path: &str) -> Result<(), Error> {
-        Ok(timed(0, self.objects.delete(&path.into())).await??)
+        Ok(self.timed(0, self.objects.delete(&path.into())).await??)
     }
 
     /// The paths of all objects under the folder.
@@ -59,7 +59,7 @@ impl Bucket {
     }
 
     pub(crate) async fn finds(&self, path: &str) -> Result<bool, Error> {
-        match timed(0, self.objects.head(&Path::from(path))).await? {
+        match self.timed(0, self.objects.head(&Path::from(path))).await? {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             found => Ok(found.map(|_| true)?),
         }

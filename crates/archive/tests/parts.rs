@@ -189,3 +189,17 @@ async fn a_shelf_finds_each_trace_as_its_parts_come_and_go() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_object_gets_through_a_narrow_link_after_a_few_tries() {
+    use backtrail_archive::object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    // That is half a megabyte a second.
+    let narrow = ThrottleConfig { wait_get_per_byte: std::time::Duration::from_micros(2), ..<_>::default() };
+    let (bucket, mut tries) = (Bucket::new(Arc::new(ThrottledStore::new(InMemory::new(), narrow))), 1);
+    while bucket.put(Prefix::at(1, 0), vec![7; 8 << 20].into()).await.is_err() {
+        tries += 1;
+        assert!(tries <= 4);
+    }
+    assert!(tries > 1);
+}

@@ -153,6 +153,9 @@ pub enum Unread {
     Unavailable(Unavailable),
     /// It is damaged on every replica.
     Lost,
+    /// The trace has moved, and the bucket has yet to give it. Asking again much later may help.
+    #[serde(serialize_with = "Since::<13>::variant")]
+    InBucket(Unavailable),
 }
 
 /// In place of the next page's position, it says that the other watched seals are in the bucket, which does not answer. The positions

@@ -81,6 +81,8 @@ pub enum StoreReply {
     },
     /// In place of `Prior`: a revision is damaged on every replica, so none can be built on it.
     PriorLost(Ticket),
+    /// In place of `Prior`: the trace waits for the bucket, and must hold no place meanwhile.
+    PriorLater(Ticket),
     Sync(Box<Synced>),
     /// In any order, and some may come twice.
     Watched(Vec<Watched>),

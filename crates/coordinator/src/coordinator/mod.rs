@@ -244,7 +244,9 @@ impl Coordinator {
                 part_of_ticket(attempt.ticket)
             }
             StoreReply::Chunk { attempt, .. } => part_of_ticket(attempt.ticket),
-            StoreReply::Prior { ticket, .. } | StoreReply::PriorLost(ticket) => part_of_ticket(ticket),
+            StoreReply::Prior { ticket, .. } | StoreReply::PriorLost(ticket) | StoreReply::PriorLater(ticket) => {
+                part_of_ticket(ticket)
+            }
             StoreReply::IsPending { query, trace } if self.ancestry.is_pending(trace) => {
                 let unheard = self.common.unheard.clone();
                 return self.to_store.push(StoreRequest::Pending { query, pending: Some(Vec::new()), unheard });

@@ -29,6 +29,11 @@ impl Turn<'_> {
             StoreReply::Seal { attempt, result } => self.handle_sealed(attempt.ticket, result),
             StoreReply::Prior { ticket, prior } => self.handle_prior(ticket, prior),
             StoreReply::PriorLost(ticket) => self.finish(ticket, |_, _| Outcome::Closed),
+            StoreReply::PriorLater(ticket) => {
+                if self.table.get(ticket).is_some_and(|collection| collection.phase.is_reading()) {
+                    self.finish(ticket, |_, _| Outcome::Later);
+                }
+            }
             StoreReply::Sync(_) | StoreReply::Watched(_) | StoreReply::WatchedInPart | StoreReply::Ruled(_) => {}
             StoreReply::IsPending { query, trace } => {
                 let collection = self.table.find(trace).filter(|collection| collection.triggers.first.is_some());

@@ -21,6 +21,8 @@ pub struct Shard {
     /// By the same place, the own gaps of a seal that carries more.
     own_gaps: BTreeMap<usize, Vec<Gap>>,
     pub decrees: Vec<Decree>,
+    /// Every stored trace has moved, and the bucket is away.
+    pub waits_for_bucket: bool,
     /// While there is a list, decrees wait in it.
     pub held_decrees: Option<Vec<StoreRequest>>,
 }

@@ -49,6 +49,10 @@ impl Shared {
             match answer {
                 Ok(prior) => replies.push(StoreReply::Prior { ticket, prior }),
                 Err(Unread::Lost) => replies.push(StoreReply::PriorLost(ticket)),
+                Err(Unread::InBucket(error)) => {
+                    throttled!(info, %trace, %error, "a moved trace's next revision waits for the bucket");
+                    replies.push(StoreReply::PriorLater(ticket));
+                }
                 Err(Unread::Unavailable(error)) => {
                     throttled!(warn, %trace, %error, "a stored trace was not read back; still trying");
                     failed.push((trace, ticket));

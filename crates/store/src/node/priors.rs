@@ -2,6 +2,7 @@
 
 use backtrail_api::{Revision, Store, Stored, Unavailable};
 use backtrail_model::TraceId;
+use backtrail_model::version::Version;
 use backtrail_pack::{Entries, Extent};
 use backtrail_wire::store::Prior;
 use foldhash::HashMap;
@@ -23,6 +24,9 @@ const AMPLE_BYTES: usize = 16 << 20;
 /// So many blocks are read one after the other, since waking a thread costs as much as a read.
 const BLOCKS_A_THREAD: usize = 16;
 
+/// An earlier version's coordinator cannot read [`Unread::InBucket`].
+const PUTS_OFF_SINCE: Version = Version(13);
+
 /// By a block's position and extent, its entries.
 type Blocks = HashMap<(u64, Extent), Result<Entries, Unread>>;
 
@@ -41,7 +45,8 @@ impl Context {
         // The log is asked first, so a trace that moves between the two questions is not missed.
         let absent = traces.iter().zip(&histories).filter(|(_, all)| all.is_empty()).map(|(&trace, _)| trace);
         let moved = replica.maybe_moved(absent).await?;
-        let read = async |trace| (trace, replica.moved_prior(trace, ruled_through).await.map_err(Unread::Unavailable));
+        let unread = if self.view.cluster_version() >= PUTS_OFF_SINCE { Unread::InBucket } else { Unread::Unavailable };
+        let read = async |trace| (trace, replica.moved_prior(trace, ruled_through).await.map_err(unread));
         let moved = HashMap::from_iter(join_all(moved.into_iter().map(read)).await);
         let seals = histories.iter().flat_map(|revisions| chain(revisions));
         let mut places: Vec<_> = seals.map(|seal| (seal.position, seal.location.block)).collect();

@@ -42,6 +42,7 @@ impl Rig {
                 StoreReply::Chunk { attempt: chunk.attempt, index: chunk.index, result: Ok(()) }
             }
             StoreRequest::Prior { ticket, trace } if self.lost_traces.contains(&trace) => StoreReply::PriorLost(ticket),
+            StoreRequest::Prior { ticket, .. } if self.shard.waits_for_bucket => StoreReply::PriorLater(ticket),
             StoreRequest::Prior { ticket, .. } => {
                 self.prior_reads += 1;
                 StoreReply::Prior { ticket, prior: self.prior().map(Box::new) }

@@ -1,19 +1,23 @@
 //! A trace that has moved is revised like any other: a coordinator reads its prior, and the next seal builds on its last.
 //!
 //! Both need the trace's card. They share their requests with fresh traces, so the bucket gets only a moment. The download goes on
-//! after that, and the coordinator's next try finds it in the cache.
+//! after that. The coordinator gives up the trace's place meanwhile, and its next try finds the prior ready and the card in the cache.
 
+use std::collections::hash_map;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use backtrail_api::{Revision, Unavailable};
+use backtrail_archive::Name;
 use backtrail_model::TraceId;
 use backtrail_pack::{Entries, Entry, Part};
 use backtrail_wire::store::Prior;
 use foldhash::HashMap;
 use futures::future::join_all;
-use tokio::sync::Semaphore;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::{cards, stays_on};
@@ -23,12 +27,42 @@ use crate::shard::{self, Catalog, History, Key, Placed};
 
 const MOMENT: Duration = Duration::from_millis(250);
 const FETCHES_AT_ONCE: usize = 16;
+/// A prior that came too late for its question is kept for this long, and all of them together up to so many bytes.
+const KEPT_FOR: Duration = Duration::from_secs(120);
+const KEPT_BYTES: usize = 16 << 20;
 
-pub struct Fetches(Semaphore);
+pub struct Fetches {
+    /// Seals have turns of their own, since each has had its prior and is nearly done.
+    for_seals: Semaphore,
+    for_priors: Semaphore,
+    /// The last prior was not read in a moment, so questions do not wait for the next ones.
+    is_slow: AtomicBool,
+    /// The traces whose priors are being read, and those that have been.
+    priors: Mutex<HashMap<TraceId, Option<Fetched>>>,
+}
+
+struct Fetched {
+    prior: Prior,
+    /// The manifest by which it was read.
+    shelf: Option<Name>,
+    at: Instant,
+}
 
 impl Default for Fetches {
     fn default() -> Self {
-        Self(Semaphore::new(FETCHES_AT_ONCE))
+        let [for_seals, for_priors] = [(); 2].map(|()| Semaphore::new(FETCHES_AT_ONCE));
+        Self { for_seals, for_priors, is_slow: <_>::default(), priors: <_>::default() }
+    }
+}
+
+impl Fetches {
+    /// A prior of any size is kept while the others leave room.
+    fn keep(&self, trace: TraceId, fetched: Option<Fetched>) {
+        let priors = &mut *self.priors.lock();
+        priors.retain(|_, kept| kept.as_ref().is_none_or(|kept| kept.at.elapsed() < KEPT_FOR));
+        let bytes = |kept: &Fetched| 4096 + kept.prior.skeletons.iter().map(|skeleton| skeleton.len()).sum::<usize>();
+        let has_room = priors.values().flatten().map(bytes).sum::<usize>() < KEPT_BYTES;
+        _ = if has_room && fetched.is_some() { priors.insert(trace, fetched) } else { priors.remove(&trace) };
     }
 }
 
@@ -102,27 +136,66 @@ impl Replica {
         trace: TraceId,
         ruled_through: u64,
     ) -> Result<Option<Prior>, Unavailable> {
-        let replica = self.clone();
-        self.in_a_moment(async move {
-            let all = replica.wholes(vec![trace], 0).await?.remove(0)?;
-            let Some(seals @ [.., latest]) = Revision::stays(&all).last().map(|places| &all[places]) else {
-                return Ok(None);
+        let (fetches, waits) = (&self.shelving.fetches, || self.problem("is still reading it from the bucket"));
+        if let Some(prior) = self.take_kept_prior(trace).await? {
+            return Ok(Some(prior));
+        }
+        match fetches.priors.lock().entry(trace) {
+            hash_map::Entry::Occupied(_) => return Err(waits()),
+            hash_map::Entry::Vacant(vacant) => _ = vacant.insert(None),
+        }
+        let moment = if fetches.is_slow.load(Relaxed) { Duration::ZERO } else { MOMENT };
+        let (replica, (answer, answered)) = (self.clone(), oneshot::channel());
+        tokio::spawn(async move {
+            let fetches = &replica.shelving.fetches;
+            let Ok(_turn) = timeout(moment, fetches.for_priors.acquire()).await else {
+                return fetches.keep(trace, None);
             };
-            let (count, mut chain) = (seals.len() as u32, HashMap::default());
-            for number in Prior::chain(count) {
-                let seal = seals[number as usize - 1].seal;
-                let block = seal.block(&*replica.context, replica.group).await?;
-                chain.insert(
-                    number,
-                    crate::blocking(move || Entries::open(&block)?.evidence(seal.location.slot)).await?,
-                );
-            }
-            let evidence =
-                |number| chain.remove(&number).flatten().ok_or_else(|| replica.problem("has erased the seal"));
-            let age_ms = replica.context.now_us().saturating_sub(latest.committed_unix_us) / 1000;
-            shard::prior((count, latest), age_ms, ruled_through, evidence).map(Some)
-        })
-        .await
+            let (began, shelf) = (Instant::now(), replica.last_move().map(|(_, moved)| moved.manifest));
+            let prior = replica.read_moved_prior(trace, ruled_through).await;
+            fetches.is_slow.store(began.elapsed() > MOMENT, Relaxed);
+            let late = answer.send(prior).err().and_then(|prior| prior.ok()?);
+            fetches.keep(trace, late.map(|prior| Fetched { prior, shelf, at: Instant::now() }));
+        });
+        let answered = timeout(moment, answered).await;
+        fetches.is_slow.fetch_or(answered.is_err() && !moment.is_zero(), Relaxed);
+        answered.ok().and_then(Result::ok).unwrap_or_else(|| Err(waits()))
+    }
+
+    /// The prior that an earlier question has left, unless the trace may have moved again or has another seal.
+    async fn take_kept_prior(self: &Arc<Self>, trace: TraceId) -> Result<Option<Prior>, Unavailable> {
+        let kept = match self.shelving.fetches.priors.lock().entry(trace) {
+            hash_map::Entry::Occupied(kept) if kept.get().is_some() => kept.remove(),
+            _ => None,
+        };
+        let Some(Fetched { prior, shelf, at }) = kept else { return Ok(None) };
+        let next = Key::Revision(trace, prior.revision + 1);
+        let is_last = self.with_index(move |index, _| index.get(next)).await?.is_none();
+        let is_current = is_last && shelf == self.last_move().map(|(_, moved)| moved.manifest);
+        Ok(is_current.then(|| Prior { age_ms: prior.age_ms + at.elapsed().as_millis() as u64, ..prior }))
+    }
+
+    async fn read_moved_prior(
+        self: &Arc<Self>,
+        trace: TraceId,
+        ruled_through: u64,
+    ) -> Result<Option<Prior>, Unavailable> {
+        let all = self.wholes(vec![trace], 0).await?.remove(0)?;
+        let Some(seals @ [.., latest]) = Revision::stays(&all).last().map(|places| &all[places]) else {
+            return Ok(None);
+        };
+        let (count, mut chain) = (seals.len() as u32, HashMap::default());
+        for number in Prior::chain(count) {
+            let seal = seals[number as usize - 1].seal;
+            let block = match seal.part() {
+                Some(part) => self.moved_block(part, seal.location.block).await??,
+                None => seal.block(&*self.context, self.group).await?,
+            };
+            chain.insert(number, crate::blocking(move || Entries::open(&block)?.evidence(seal.location.slot)).await?);
+        }
+        let evidence = |number| chain.remove(&number).flatten().ok_or_else(|| self.problem("has erased the seal"));
+        let age_ms = self.context.now_us().saturating_sub(latest.committed_unix_us) / 1000;
+        shard::prior((count, latest), age_ms, ruled_through, evidence).map(Some)
     }
 
     async fn in_a_moment<T: Send + 'static>(
@@ -131,7 +204,7 @@ impl Replica {
     ) -> Result<T, Unavailable> {
         let replica = self.clone();
         let task = tokio::spawn(async move {
-            let _turn = timeout(MOMENT, replica.shelving.fetches.0.acquire()).await.ok()?;
+            let _turn = timeout(MOMENT, replica.shelving.fetches.for_seals.acquire()).await.ok()?;
             Some(fetch.await)
         });
         let fetched = timeout(MOMENT, task).await.ok().and_then(Result::ok).flatten();

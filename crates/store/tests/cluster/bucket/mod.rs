@@ -142,9 +142,14 @@ impl Rig {
         until("the shard has old traces to move", async || self.is_behind(shard).await == Some(true)).await;
     }
 
-    /// Without its age.
+    /// Without its age. It asks again as a coordinator does, if the trace waits for the bucket.
     async fn prior(&mut self, trace: TraceId) -> Option<Prior> {
-        let reply = self.writer.ask(StoreRequest::Prior { trace, ticket: Ticket(0) }).await;
+        let mut reply = StoreReply::PriorLater(Ticket(0));
+        until("the bucket has given the prior", async || {
+            reply = self.writer.ask(StoreRequest::Prior { trace, ticket: Ticket(0) }).await;
+            reply != StoreReply::PriorLater(Ticket(0))
+        })
+        .await;
         let StoreReply::Prior { prior, .. } = reply else { panic!("{reply:?}") };
         prior.map(|prior| Prior { age_ms: 0, ..*prior })
     }

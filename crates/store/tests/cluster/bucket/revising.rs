@@ -1,7 +1,7 @@
 //! A trace that has moved keeps its one history.
 
-use backtrail_model::{Chunk, Class, Doubt, Epoch, Gap, GapReason, HostId, Seal, StoredBy, TraceId, TriggerId};
-use backtrail_wire::store::{SealResult, StoreRequest};
+use backtrail_model::{Chunk, Class, Doubt, Epoch, Gap, GapReason, HostId, Seal, StoredBy, Ticket, TraceId, TriggerId};
+use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use serde_json::Value;
 
 use super::objects::Fault;
@@ -82,6 +82,24 @@ async fn a_coordinator_gets_the_same_prior_after_a_move_and_its_seals_change_no_
     rig.rebuild_each_node().await;
     rig.check(&traces, &before).await;
     assert_eq!(rig.prior(traces[0]).await, Some(prior));
+}
+
+#[tokio::test]
+async fn a_prior_that_waits_for_the_bucket_is_put_off_and_comes_however_slow_the_bucket_is() {
+    let mut rig = Rig::start(1, 1).await;
+    let ((neighbour, secret), trace) = (rig.leak(None).await, rig.store(1).await[0]);
+    rig.move_all(2).await;
+    rig.ask("DELETE", neighbour, "").await;
+    until("their block is redirected", async || !rig.is_in_bucket(&secret).await).await;
+    rig.restart_all().await;
+    for fault in [Fault::Absent, Fault::Slow(std::time::Duration::from_millis(600))] {
+        rig.objects.set(fault);
+        let reply = rig.writer.ask(StoreRequest::Prior { trace, ticket: Ticket(1) }).await;
+        assert_eq!(reply, StoreReply::PriorLater(Ticket(1)));
+    }
+    let later = Seal { trace, ..rig.seal(Class::Error) };
+    rig.revise(later).await;
+    assert_eq!(rig.prior(trace).await.unwrap().revision, 2);
 }
 
 #[tokio::test]
