@@ -55,6 +55,12 @@ impl Prefix {
     }
 }
 
+impl fmt::Display for Prefix {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", Self::folder_of(self.owner, self.class), self.hour)
+    }
+}
+
 /// An object. No name depends on a log position, since a group that is founded anew uses positions again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Name {
@@ -88,8 +94,7 @@ impl Name {
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Prefix { owner, class, hour } = self.prefix;
-        write!(f, "{}/{hour}/{}", Prefix::folder_of(owner, class), self.file())
+        write!(f, "{}/{}", self.prefix, self.file())
     }
 }
 
@@ -178,7 +183,8 @@ impl<K> Weighter<K, Bytes> for Len {
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) objects: Arc<dyn ObjectStore>,
-    pub(crate) needs_marker: bool,
+    /// Its path, if it is a folder that a node writes to. See [`crate::Location::attach`].
+    pub(crate) folder: Option<std::path::PathBuf>,
     /// How often [`LEAST_BYTES_PER_S`] is halved.
     halvings: Arc<AtomicU32>,
     /// By object, offset and length. It holds only bytes that have passed their check.
@@ -188,7 +194,7 @@ pub struct Bucket {
 impl Bucket {
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
         let cache = Cache::with_weighter((CACHE_BYTES / USUAL_CACHED_BYTES) as usize, CACHE_BYTES, Len);
-        Self { objects, needs_marker: false, halvings: <_>::default(), cache: cache.into() }
+        Self { objects, folder: None, halvings: <_>::default(), cache: cache.into() }
     }
 
     /// Gives a request the time for so many bytes.
@@ -220,7 +226,7 @@ impl Bucket {
     pub(crate) async fn check_mounted(&self) -> Result<(), Error> {
         let advice =
             || format!("its folder lacks the file {MARKER}: mount it, or make that file if the folder is lost");
-        (!self.needs_marker || self.finds(MARKER).await?).then_some(()).ok_or_else(|| Error::Failed(advice()))
+        (self.folder.is_none() || self.finds(MARKER).await?).then_some(()).ok_or_else(|| Error::Failed(advice()))
     }
 
     /// Returns once the bucket has given the same bytes back.

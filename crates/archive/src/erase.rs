@@ -7,21 +7,45 @@
 //! appended to the data. Cards and terms stay: they hold only IDs, times, counts and hashes.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
 
-use backtrail_model::Category;
 use backtrail_model::version::Version;
 use backtrail_pack::{Block, Extent, is_intact};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
 
-use crate::bucket::{LISTING_PATIENCE, Page};
+use crate::bucket::Page;
+use crate::inventory::LISTINGS_AT_ONCE;
 use crate::part::{Guide, TRAILER_LEN, Wanted};
 use crate::writer::one_block;
 use crate::{Bucket, Card, Error, Name, Prefix, Shelf, unstamp};
 
 const REDIRECT: &[u8; 8] = b"BT-MOVED";
+
+/// How an upload says that it replaces only what was downloaded.
+#[derive(Clone, Copy)]
+enum Condition {
+    /// By `If-Match` with the ETag.
+    AsGiven,
+    /// Some servers compare the ETag only without its quotes.
+    Unquoted,
+    /// A folder has no such condition, and neither have some servers. There the second erasure undoes a deposed leader's upload.
+    Absent,
+}
+
+impl Condition {
+    fn on(self, seen: UpdateVersion) -> PutMode {
+        match self {
+            Self::AsGiven => PutMode::Update(seen),
+            Self::Unquoted => {
+                PutMode::Update(UpdateVersion { e_tag: seen.e_tag.map(|it| it.replace('"', "")), ..seen })
+            }
+            Self::Absent => PutMode::Overwrite,
+        }
+    }
+}
 
 /// Where the block that stood in these bytes lies now.
 pub(crate) fn redirect(block: &[u8]) -> Option<Page> {
@@ -79,12 +103,13 @@ impl Bucket {
             is_affected.insert(part.listing.guide.path(), false);
             is_affected.insert(part.listing.data.path(), part.guide.among(deleted).next().is_some());
         }
+        let list = async |hour: Prefix| (self.remove_unfinished(hour).await, self.hashed_in(&hour.to_string()).await);
+        let hours = self.hours(owners).await?.into_iter().filter(|hour| hour.class.is_some());
+        let listings = stream::iter(Vec::from_iter(hours.map(list))).buffer_unordered(LISTINGS_AT_ONCE);
         let mut outcome = Ok(());
-        for (&owner, class) in owners.iter().flat_map(|owner| Category::ALL.map(|class| (owner, class))) {
-            let listing = self.objects.list(Some(&Prefix::folder_of(owner, Some(class)).into())).try_collect();
-            let objects: Vec<_> =
-                tokio::time::timeout(LISTING_PATIENCE, listing).await.map_err(|_| Error::Silent)??;
-            for object in objects {
+        for (removed, objects) in listings.collect::<Vec<_>>().await {
+            outcome = outcome.and(removed).and(objects.as_ref().map(drop).map_err(Clone::clone));
+            for object in objects.unwrap_or_default() {
                 let erasing = async {
                     let is_affected = match is_affected.get(&object.location) {
                         Some(&known) => known,
@@ -131,18 +156,40 @@ impl Bucket {
         }
         // The object is the only copy of its other traces, so a fault of the download must not become part of it.
         (download().await?.1 == data).then_some(()).ok_or(failed("changed between two downloads"))?;
-        // A deposed leader's upload must not undo its successor's. A folder has no such condition.
+        // A deposed leader's upload must not undo its successor's, so it has a condition wherever the bucket takes one.
         let upload =
             |mode: PutMode| self.timed(new.len() as u64, self.objects.put_opts(path, new.clone().into(), mode.into()));
-        match upload(PutMode::Update(seen)).await? {
-            Err(object_store::Error::NotImplemented { .. }) => upload(PutMode::Overwrite).await??,
-            uploaded => uploaded?,
-        };
+        if let Err(refusal) = upload(Condition::AsGiven.on(seen.clone())).await? {
+            match self.condition().await? {
+                Condition::AsGiven => return Err(refusal.into()),
+                other => upload(other.on(seen)).await??,
+            };
+        }
         for _ in 0..2 {
             if download().await?.1 == new {
                 return Ok(());
             }
         }
         Err(failed("is not what was uploaded"))
+    }
+
+    /// The first condition that the bucket accepts when it is true. It is tried on an object that no other node writes.
+    async fn condition(&self) -> Result<Condition, Error> {
+        let path = Path::from(format!("probes/{:016x}", RandomState::new().hash_one(())));
+        let put = |mode: PutMode| self.timed(0, self.objects.put_opts(&path, "probe".into(), mode.into()));
+        let trying = async {
+            put(PutMode::Overwrite).await??;
+            let ObjectMeta { e_tag, version, .. } = self.timed(0, self.objects.head(&path)).await??;
+            for condition in [Condition::AsGiven, Condition::Unquoted] {
+                if put(condition.on(UpdateVersion { e_tag: e_tag.clone(), version: version.clone() })).await?.is_ok() {
+                    return Ok(condition);
+                }
+            }
+            // Both failures may have been an outage's.
+            Ok(put(PutMode::Overwrite).await?.map(|_| Condition::Absent)?)
+        };
+        let condition = trying.await;
+        self.remove_record(path.as_ref()).await.ok();
+        condition
     }
 }

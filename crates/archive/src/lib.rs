@@ -18,6 +18,7 @@ mod card;
 mod erase;
 mod groups;
 mod http;
+mod inventory;
 mod location;
 mod manifest;
 mod marks;

@@ -87,7 +87,7 @@ impl Location {
             // A full disk must not keep the node from starting.
             make(own).and_then(|()| std::fs::write(note, self.to_string())).ok();
         }
-        bucket.needs_marker = true;
+        bucket.folder = Some(path.clone());
         Ok(bucket)
     }
 
@@ -126,6 +126,8 @@ fn s3(name: &str, mut variables: Vec<(String, String)>) -> anyhow::Result<impl O
     let authorities = variables.iter().find(|(name, _)| name == "AWS_CA_BUNDLE").map(|(_, file)| file.as_ref());
     // A request has only seconds, and its error should say more than that they have passed.
     let retry = RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(1), ..RetryConfig::default() };
+    // Several servers refuse a request that deletes many objects.
+    let builder = builder.with_config(Key::DisableBulkDelete, "true");
     Ok(builder.with_bucket_name(name).with_retry(retry).with_http_connector(Connector::new(authorities)?).build()?)
 }
 

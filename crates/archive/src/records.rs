@@ -3,15 +3,15 @@
 use std::collections::HashSet;
 
 use backtrail_model::version::Version;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::bucket::LISTING_PATIENCE;
-use crate::{Bucket, Error, Manifest, Name, encode};
+use crate::inventory::LISTINGS_AT_ONCE;
+use crate::{Bucket, Error, Manifest, Name, Prefix, encode};
 
 impl Bucket {
     pub async fn write_record(&self, path: &str, version: Version, value: &impl Serialize) -> Result<(), Error> {
@@ -38,19 +38,17 @@ impl Bucket {
 
     /// The paths of all objects under the folder.
     pub async fn list(&self, folder: &str) -> Result<Vec<String>, Error> {
-        self.check_mounted().await?;
-        let paths = self.objects.list(Some(&folder.into())).map_ok(|object| object.location.to_string()).try_collect();
-        Ok(tokio::time::timeout(LISTING_PATIENCE, paths).await.map_err(|_| Error::Silent)??)
+        Ok(self.all_in(folder).await?.into_iter().map(|object| object.location.to_string()).collect())
     }
 
     /// The objects that the manifest names and the bucket lacks.
     pub async fn missing(&self, manifest: &Manifest) -> Result<HashSet<Name>, Error> {
-        let mut present = HashSet::new();
-        for owner in &manifest.owners {
-            present.extend(self.list(&format!("{owner:016x}")).await?);
-        }
-        let names = manifest.names().chain(manifest.parts.iter().map(|part| part.data));
-        Ok(names.filter(|name| !present.contains(&name.to_string())).collect())
+        let names = Vec::from_iter(manifest.names().chain(manifest.parts.iter().map(|part| part.data)));
+        let hours = HashSet::<Prefix>::from_iter(names.iter().map(|name| name.prefix));
+        let list = async |hour: Prefix| self.hashed_in(&hour.to_string()).await;
+        let listings = stream::iter(Vec::from_iter(hours.into_iter().map(list))).buffer_unordered(LISTINGS_AT_ONCE);
+        let present = HashSet::<Path>::from_iter(listings.try_concat().await?.into_iter().map(|it| it.location));
+        Ok(names.into_iter().filter(|name| !present.contains(&name.path())).collect())
     }
 
     pub async fn has(&self, path: &str) -> Result<bool, Error> {

@@ -6,42 +6,38 @@
 use std::collections::HashSet;
 
 use backtrail_model::Category;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
-use crate::bucket::LISTING_PATIENCE;
-use crate::{Bucket, Error, Name, Prefix, Shelf};
+use crate::{Bucket, Error, Name, Shelf};
 
 /// An object stays for this long after its hour has expired, for reads and moves that were under way.
 const GRACE_US: u64 = 3_600_000_000;
+const DELETIONS_AT_ONCE: usize = 16;
 
 impl Bucket {
-    /// Deletes the owner's expired objects, unless the shelf still names them. `expired_before_us` is asked for each class.
+    /// Deletes the owners' expired objects, unless the shelf still names them. `expired_before_us` is asked for each class.
     pub async fn sweep(
         &self,
-        owner: u64,
+        owners: &[u64],
         shelf: &Shelf,
         expired_before_us: impl Fn(Option<Category>) -> u64,
     ) -> Result<(), Error> {
         let data = shelf.manifest.parts.iter().map(|part| part.data);
         let named: HashSet<Path> = data.chain(shelf.manifest.names()).chain(shelf.name).map(Name::path).collect();
-        let sweep = async {
-            for class in Category::ALL.into_iter().map(Some).chain([None]) {
-                let before_us = expired_before_us(class).saturating_sub(GRACE_US);
-                let hours = self.objects.list_with_delimiter(Some(&Prefix::folder_of(owner, class).into())).await?;
-                for folder in hours.common_prefixes {
-                    let hour = folder.filename().and_then(|hour| hour.parse().ok());
-                    if hour.is_some_and(|hour| Prefix { owner, class, hour }.is_before(before_us)) {
-                        let all = self.objects.list(Some(&folder)).map_ok(|object| object.location);
-                        let unnamed: Vec<_> =
-                            all.try_filter(|path| future::ready(!named.contains(path))).try_collect().await?;
-                        let deleting = self.objects.delete_stream(stream::iter(unnamed).map(Ok).boxed());
-                        deleting.try_for_each(|_| future::ok(())).await?;
-                    }
-                }
+        for hour in self.hours(owners).await? {
+            if hour.is_before(expired_before_us(hour.class).saturating_sub(GRACE_US)) {
+                self.remove_unfinished(hour).await?;
+                let all = self.hashed_in(&hour.to_string()).await?.into_iter().map(|object| object.location);
+                let delete = async |path: Path| match self.timed(0, self.objects.delete(&path)).await? {
+                    Err(object_store::Error::NotFound { .. }) => Ok(()),
+                    deleted => deleted.map_err(Error::from),
+                };
+                let deleting = stream::iter(Vec::from_iter(all.filter(|path| !named.contains(path)).map(delete)));
+                deleting.buffer_unordered(DELETIONS_AT_ONCE).try_collect::<()>().await?;
             }
-            Ok(())
-        };
-        tokio::time::timeout(LISTING_PATIENCE, sweep).await.map_err(|_| Error::Silent)?
+        }
+        Ok(())
     }
 }

@@ -67,7 +67,7 @@ impl Published {
 
     /// The shard's newest record in this cluster, or in any that was restored from it or from such a one.
     pub async fn last_since(bucket: &Bucket, cluster: ClusterId, shard: Group) -> Result<Option<Self>, Error> {
-        let others = Vec::from_iter(whole_clusters(bucket, None).await?.into_iter().map(|(it, _)| it.cluster));
+        let others = Vec::from_iter(whole_clusters(bucket, |_| true).await?.into_iter().map(|(it, _)| it.cluster));
         let (mut unread, mut last) = (vec![cluster], None::<Self>);
         while let Some(cluster) = unread.pop() {
             unread.extend(others.iter().filter(|other| other.replaces(cluster)));
@@ -75,6 +75,29 @@ impl Published {
         }
         Ok(last)
     }
+}
+
+/// The name of the cluster and the group of each record.
+pub async fn publishers(bucket: &Bucket) -> Result<Vec<(String, Group)>, Error> {
+    let publisher = |path: String| {
+        let [_, cluster, group] = Vec::from_iter(path.split('/'))[..] else { return None };
+        Some((cluster.into(), group.parse().ok()?))
+    };
+    Ok(bucket.list(FOLDER).await?.into_iter().filter_map(publisher).collect())
+}
+
+/// The clusters whose place this one has taken: all earlier ones that restores link it to.
+pub async fn replaced_by(bucket: &Bucket, own: ClusterId) -> Result<Vec<ClusterId>, Error> {
+    let name = own.to_string();
+    let others = whole_clusters(bucket, |other| own.is_restored() && other != name).await?;
+    let mut others = Vec::from_iter(others.into_iter().map(|(manifest, _)| manifest.cluster));
+    others.retain(|other| other.restored_at() < own.restored_at());
+    let (mut unread, mut replaced) = (vec![own], Vec::new());
+    while let Some(cluster) = unread.pop() {
+        unread.extend(others.extract_if(.., |other| other.replaces(cluster) || cluster.replaces(*other)));
+        replaced.extend((cluster != own).then_some(cluster));
+    }
+    Ok(replaced)
 }
 
 fn show(unix_us: u64) -> impl std::fmt::Display {
@@ -109,15 +132,14 @@ pub async fn download(url: &str, dir: &Path) -> anyhow::Result<String> {
     Ok(format!("It lacks the traces that were stored from {since} on, and has the roster and the ledger of {fleet}."))
 }
 
-/// The fleet's record of each cluster that has published every group, or only of the `chosen` one.
-async fn whole_clusters(bucket: &Bucket, chosen: Option<&str>) -> Result<Vec<(Manifest, Published)>, Error> {
+/// The fleet's record of each cluster that has published every group, if its name `is_wanted`.
+async fn whole_clusters(
+    bucket: &Bucket,
+    is_wanted: impl Fn(&str) -> bool,
+) -> Result<Vec<(Manifest, Published)>, Error> {
     let mut groups = BTreeMap::<String, BTreeSet<Group>>::new();
-    for path in bucket.list(FOLDER).await? {
-        if let [_, cluster, group] = Vec::from_iter(path.split('/'))[..]
-            && chosen.is_none_or(|chosen| chosen == cluster)
-        {
-            groups.entry(cluster.into()).or_default().extend(group.parse::<Group>());
-        }
+    for (cluster, group) in publishers(bucket).await?.into_iter().filter(|(cluster, _)| is_wanted(cluster)) {
+        groups.entry(cluster).or_default().insert(group);
     }
     let mut found = Vec::new();
     for (cluster, groups) in groups {
@@ -133,7 +155,7 @@ async fn whole_clusters(bucket: &Bucket, chosen: Option<&str>) -> Result<Vec<(Ma
 
 /// The one such cluster that no other has replaced.
 async fn find(bucket: &Bucket, chosen: Option<&str>) -> anyhow::Result<(Manifest, Published)> {
-    let mut found = whole_clusters(bucket, chosen).await?;
+    let mut found = whole_clusters(bucket, |name| chosen.is_none_or(|chosen| chosen == name)).await?;
     let clusters = Vec::from_iter(found.iter().map(|(manifest, _)| manifest.cluster));
     found.retain(|(manifest, _)| !clusters.iter().any(|other: &ClusterId| other.replaces(manifest.cluster)));
     if found.len() > 1 {

@@ -44,8 +44,7 @@ pub struct NodeBucket {
 impl NodeBucket {
     pub(super) fn open(config: &Config, metrics: &Metrics, threads: &Handle) -> anyhow::Result<Option<Self>> {
         let age = "How far back a restore from the bucket would lack this shard's traces.";
-        let overdue =
-            "How long ago this shard's oldest trace should have reached the bucket, or a deleted one left it.";
+        let overdue = "How long ago this shard's oldest trace should have reached the bucket, or a deleted or expired one left it.";
         let (age, overdue) = (
             metrics.gauge_vec("bucket_age_seconds", age, &["shard"]),
             metrics.gauge_vec("bucket_overdue_seconds", overdue, &["shard"]),

@@ -59,10 +59,13 @@ impl Replica {
         let (cluster, all) = (self.context.layout()?.cluster, self.deletions_folder());
         let folder = if cluster.is_restored() || cluster.is_trial() { all } else { format!("{all}/{cluster}") };
         let mut traces = BTreeSet::new();
-        for path in bucket.list(&folder).await? {
-            traces.extend(bucket.read_record::<Vec<TraceId>>(&path).await?);
+        let mut outcome = Ok(());
+        for record in bucket.hashed_in(&folder).await? {
+            // A damaged record must not bring back the traces of the others.
+            let read = bucket.read_record::<Vec<TraceId>>(record.location.as_ref()).await;
+            outcome = outcome.and(read.map(|deleted| traces.extend(deleted)));
         }
-        self.mark_held(traces, Mark::Deleted).await
+        self.mark_held(traces, Mark::Deleted).await.and(Ok(outcome?))
     }
 
     /// A restored cluster keeps what the cluster before it last kept. It does so only once, or no release would last.
@@ -120,7 +123,8 @@ impl Replica {
         // Any later move leaves these traces out.
         drop(self.shelving.moving.lock().await);
         let shelf = self.shelf(0).await?;
-        bucket.erase(&self.owners(&shelf)?, &shelf, &new.into_iter().chain(&due).copied().collect(), version).await?;
+        let owners = self.owners_of_copies(bucket, &shelf).await?;
+        bucket.erase(&owners, &shelf, &new.into_iter().chain(&due).copied().collect(), version).await?;
         *passed = deleted;
         if due.is_empty() { Ok(()) } else { self.mark(due, Mark::Erased).await?.map_err(Unavailable) }
     }

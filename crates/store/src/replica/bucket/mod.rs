@@ -108,6 +108,8 @@ pub struct Shelving {
     /// Held while a move is under way.
     moving: tokio::sync::Mutex<()>,
     revised: tokio::sync::Mutex<sparing::Revised>,
+    /// When this leader began a sweep that has failed ever since.
+    unswept_since_us: parking_lot::Mutex<Option<u64>>,
     /// What this replica last wrote to its shard's record.
     published: parking_lot::Mutex<Option<publish::News>>,
     /// Held while a mark commits, and from the last look at what must be spared until an expiry commits.
@@ -213,11 +215,12 @@ impl Replica {
             beat::next(pause).await;
             let may_move = self.leadership().is_ok() && self.owner().is_ok() && !self.gives_way(&mut pace).await;
             let moved = if may_move { Box::pin(self.move_oldest(&folder)).await } else { Ok(()) };
-            self.sweep(&folder, &mut swept).await.unwrap_or_else(
-                |error| throttled!(warn, shard = self.group, %error, "expired objects stay in the bucket for now"),
-            );
+            let sweep = Box::pin(self.sweep(&folder, &mut swept)).await;
+            if let Err(error) = &sweep {
+                throttled!(warn, shard = self.group, %error, "expired objects stay in the bucket for now");
+            }
             // Each try repacks its traces, which must not take a core for as long as the bucket is away.
-            pause = if moved.is_ok() { BEAT } else { LONGEST_PAUSE.min(pause * 2) };
+            pause = if moved.is_ok() && sweep.is_ok() { BEAT } else { LONGEST_PAUSE.min(pause * 2) };
             if let Err(error) = moved {
                 throttled!(warn, shard = self.group, %error, "old traces stay in the log for now");
             }

@@ -92,6 +92,9 @@ impl Replica {
             last_older(due_us.min(first_us.saturating_add(micros(LONGEST_RANGE))))
         };
         let mut due = blocking(find_due).await.filter(|_| self.has_served_for(settings.served) || !self.can_wait());
+        // No sweep would reach a trial's objects once it has stopped.
+        let is_trial = self.context.layout()?.cluster.is_trial();
+        due.take_if(|_| is_trial);
         let unseen = self.applied().next_index();
         let mut survey = self.survey(after + 1..due.unwrap_or(after) + 1, Survey::is_full).await?;
         let restless = self.first_restless(survey.written.keys().copied().collect(), settings.quiet).await?;

@@ -53,7 +53,7 @@ impl Replica {
             let is_able = self.context.view.cluster_version() >= FIRST_VERSION
                 && self.context.layout().is_ok_and(|it| it.cluster.is_named() && !it.cluster.is_trial());
             let (Ok(leader), Ok(agreement), true) = (self.leadership(), self.agreement(), is_able) else {
-                (gauges, lacks_since_us) = (None, None);
+                (gauges, lacks_since_us, *self.shelving.unswept_since_us.lock()) = (None, None, None);
                 continue;
             };
             let (now_us, period) = (agreement.unix_us, settings.period().min(LONGEST_PERIOD));
@@ -78,6 +78,7 @@ impl Replica {
                 let seconds_since = |unix_us: u64| (now_us.saturating_sub(unix_us) / 1_000_000) as i64;
                 settings.age.with_label_values(&[&shard]).set(seconds_since(since_us));
                 let overdue = seconds_since(oldest_us.saturating_add(micros(settings.move_after)));
+                let overdue = self.shelving.unswept_since_us.lock().map_or(0, seconds_since).max(overdue);
                 settings.overdue.with_label_values(&[&shard]).set(overdue);
             }
         }

@@ -1,5 +1,6 @@
 //! What a leader deletes: the log of moved traces, by committing a horizon over it, and expired objects.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use backtrail_api::Unavailable;
@@ -9,8 +10,8 @@ use openraft::LogIdOptionExt;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::agreement::{Agreement, micros};
+use crate::backup::published::{publishers, replaced_by};
 use crate::blocking;
-use crate::cluster_id::ClusterId;
 use crate::placement::max_body_age;
 use crate::protocol::Inner;
 use crate::raft::{Command, Group};
@@ -18,7 +19,7 @@ use crate::replica::Replica;
 use crate::replica::expiry::horizon_at;
 
 /// See [`Prefix::owner`].
-pub fn owner_of(cluster: ClusterId, shard: Group) -> u64 {
+pub fn owner_of(cluster: impl std::fmt::Display, shard: Group) -> u64 {
     xxh3_64(format!("{cluster}/{shard}").as_bytes())
 }
 
@@ -28,10 +29,26 @@ impl Replica {
         Ok(owner_of(cluster.ok_or_else(|| self.problem("waits for its cluster's ID"))?, self.group))
     }
 
-    /// Those whose objects this shard may delete and change: its own, and unless it is a trial those that it has inherited.
-    pub(super) fn owners(&self, shelf: &Shelf) -> Result<Vec<u64>, Unavailable> {
-        let (own, is_trial) = (self.owner()?, self.context.layout()?.cluster.is_trial());
-        Ok(shelf.manifest.owners.iter().copied().filter(|&owner| owner != own && !is_trial).chain([own]).collect())
+    /// Those whose objects this shard may delete: its own, and unless it is a trial those of the clusters that it has replaced.
+    async fn owners(&self, bucket: &Bucket, shelf: &Shelf) -> Result<BTreeSet<u64>, Unavailable> {
+        let (mut owners, cluster) = (BTreeSet::from([self.owner()?]), self.context.layout()?.cluster);
+        if !cluster.is_trial() {
+            owners.extend(&shelf.manifest.owners);
+            owners.extend(replaced_by(bucket, cluster).await?.into_iter().map(|other| owner_of(other, self.group)));
+        }
+        Ok(owners)
+    }
+
+    /// Those whose objects may have this shard's traces. A trial writes no record, so that is any owner with none.
+    pub(super) async fn owners_of_copies(&self, bucket: &Bucket, shelf: &Shelf) -> Result<Vec<u64>, Unavailable> {
+        let (mut owners, layout) = (self.owners(bucket, shelf).await?, self.context.layout()?);
+        if !layout.cluster.is_trial() {
+            let own = (0..layout.shards()).map(|shard| (layout.cluster.to_string(), shard));
+            let named = publishers(bucket).await?.into_iter().chain(own);
+            let named = BTreeSet::from_iter(named.map(|(cluster, shard)| owner_of(cluster, shard)));
+            owners.extend(bucket.owners().await?.into_iter().filter(|owner| !named.contains(owner)));
+        }
+        Ok(owners.into_iter().collect())
     }
 
     /// Fails unless the bucket has the shard's manifest. A mistyped bucket would take parts, and pass for one that is erased.
@@ -55,10 +72,10 @@ impl Replica {
         {
             // A deposed leader's shelf may lack a part that is kept.
             let shelf = self.shelf(self.barrier().await?.index).await?;
-            for owner in self.owners(&shelf)? {
-                folder.bucket.sweep(owner, &shelf, self.context.expiry(agreement)).await?;
-            }
-            *swept = hour;
+            self.shelving.unswept_since_us.lock().get_or_insert(agreement.unix_us);
+            let owners = Vec::from_iter(self.owners(&folder.bucket, &shelf).await?);
+            folder.bucket.sweep(&owners, &shelf, self.context.expiry(agreement)).await?;
+            (*swept, *self.shelving.unswept_since_us.lock()) = (hour, None);
         }
         Ok(())
     }

@@ -129,18 +129,16 @@ async fn a_trial_restore_deletes_none_of_the_live_clusters_objects() {
     let purpose = Purpose { replace: false, trial: true };
     trial.admin(Action::Restore { folders, purpose, despite_damage: false }).await.unwrap();
     trial.check(&[0], &live.writer.stored).await;
-    // It writes a manifest without those traces, and later deletes that one as its own.
-    let mut its_own = Vec::new();
+    // It writes a manifest without those traces, and moves none of its own.
     trial.set_clocks(2 * DAY_S);
     until("the trial drops the traces", async || trial.read(0, traces[0], "1").await.is_err()).await;
-    its_own.extend(live.objects.all().await.into_iter().filter(|object| !objects.contains(object)));
-    trial.set_clocks(4 * DAY_S);
     let seal = live.seal(Class::Error);
+    let own = seal.trace;
     trial.writer().commit(seal).await;
-    trial.set_clocks(4 * DAY_S + 2 * HOUR_S);
-    until("it has moved", async || trial.total("moved_traces_total").await == 1).await;
-    trial.set_clocks(4 * DAY_S + 3 * HOUR_S);
-    until("it has swept", async || !live.objects.all().await.contains(&its_own[0])).await;
+    trial.set_clocks(2 * DAY_S + 2 * HOUR_S);
+    // The leader has several rounds in which to move it, and to sweep.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(trial.read(0, own, "1").await.is_ok() && trial.total("moved_traces_total").await == 0);
 
     live.objects.check_only_new_owners_changed(&objects);
     let left = live.objects.all().await;

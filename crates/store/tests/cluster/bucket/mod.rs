@@ -4,6 +4,7 @@ mod answers;
 mod expiry;
 mod faults;
 mod heirs;
+mod inventory;
 mod known_limits;
 mod marks;
 mod objects;

@@ -9,7 +9,7 @@ use backtrail_archive::object_store::memory::InMemory;
 use backtrail_archive::object_store::path::Path;
 use backtrail_archive::object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -31,6 +31,8 @@ pub enum Fault {
     HoldsAfter(usize),
     /// It is absent for all but this owner's objects, and the records that nodes write on a timer.
     OnlyFor(u64),
+    /// It refuses every upload that has a condition.
+    Unconditional,
 }
 
 /// It is no step of a move, and no manifest names it.
@@ -149,6 +151,9 @@ impl std::fmt::Display for Objects {
 impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         self.admit(path, false).await?;
+        if *self.fault.borrow() == Fault::Unconditional && options.mode != PutMode::Overwrite {
+            return Err(Error::Generic { store: "test", source: "501 Not Implemented".into() });
+        }
         self.changes.lock().unwrap().push(path.clone());
         let bin = (*self.fault.borrow() == Fault::Forgetful).then(InMemory::new);
         bin.as_ref().unwrap_or(&self.memory).put_opts(path, payload, options).await
