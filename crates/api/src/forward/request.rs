@@ -31,6 +31,12 @@ pub(super) fn traces_in(request: &[u8]) -> impl Iterator<Item = TraceId> {
     spans(request).filter_map(|span| bytes_of(span, 1).next()?.try_into().ok()).map(TraceId)
 }
 
+/// The request without the traces that are `unwanted`, or `None` if it has none of them. Each `ResourceSpans` is of one trace.
+pub(super) fn without(request: &[u8], unwanted: impl Fn(TraceId) -> bool) -> Option<Bytes> {
+    let rest = || each_field(request).filter(|field| !traces_in(field).any(&unwanted));
+    traces_in(request).any(&unwanted).then(|| Vec::from_iter(rest()).concat().into())
+}
+
 /// Two requests that share the spans between them, or `None` if there is only one span.
 fn halves(request: &[u8]) -> Option<[Bytes; 2]> {
     halve(request, &PATH_TO_SPANS).map(|both| both.map(Bytes::from))

@@ -1,9 +1,11 @@
 //! Reads one shard's commits in order, and sends their new spans.
 
 use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use backtrail_archive::Marks;
 use backtrail_model::TraceId;
 use futures::future::{OptionFuture, join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -14,7 +16,7 @@ use super::backend::Failure;
 use super::labelled::{Labelled, probe};
 use super::news::{Found, Parts};
 use super::outbox::{Origin, Outbox, Request, new_backoff};
-use super::request::{count_spans, each_field, traces_in};
+use super::request::{count_spans, each_field, traces_in, without};
 use super::unsettled::Unsettled;
 use super::{Forwarder, IDLE_INTERVAL};
 use crate::reader::ahead;
@@ -39,6 +41,13 @@ pub(super) struct Shard<'a> {
     pub cursor: AtomicU64,
     /// A request that waits has spans of an expired commit, and of later ones.
     pub holds_expired: AtomicBool,
+}
+
+impl Shard<'_> {
+    /// It fails while the replica is being opened again.
+    fn marks(&self) -> Result<Arc<Marks>, Unavailable> {
+        self.api.store.moved().map_or(Ok(Arc::default()), |moved| moved.marks(self.number))
+    }
 }
 
 pub(super) struct Sender<'a> {
@@ -129,6 +138,7 @@ impl<'a> Sender<'a> {
             let mut wanted = Vec::new();
             for ((trace, news), all) in news.into_iter().zip(self.shard.api.reader().revisions(&traces).await) {
                 let all = all?;
+                revisions += u64::from(all.is_empty() && self.shard.marks()?.is_deleted(trace));
                 wanted.extend(news.find(&all).filter(|_| parts.is_new(trace, &all)).map(|found| (trace, all, found)));
             }
             revisions += wanted.len() as u64;
@@ -226,8 +236,18 @@ impl<'a> Sender<'a> {
         self.confirm();
     }
 
-    /// Sends the requests side by side.
-    async fn send(&mut self, round: Vec<Request>) {
+    /// Sends the requests side by side, without the traces that have been deleted since they were read.
+    async fn send(&mut self, mut round: Vec<Request>) {
+        let marks = loop {
+            match self.shard.marks() {
+                Ok(marks) => break marks,
+                Err(_) => sleep(IDLE_INTERVAL).await,
+            }
+        };
+        for request in round.iter_mut().filter(|_| !marks.is_empty()) {
+            request.body = without(&request.body, |trace| marks.is_deleted(trace)).unwrap_or(request.body.clone());
+        }
+        round.retain(|request| !request.body.is_empty());
         let Shard { forwarder, api, .. } = self.shard;
         let send = async |request: Request| match forwarder.backend.send(request.body.clone()).await {
             Ok(taken) => {

@@ -58,7 +58,7 @@ pub struct Context {
     pub machine: Arc<VmClock>,
     /// This node's own setting and clock, which are only its opinion.
     pub(super) given_retention: Option<Duration>,
-    pub(super) wall_clock: WallClock,
+    pub wall_clock: WallClock,
     pub(super) time: Mutex<TimeMemory>,
     pub rebuild_after: Duration,
     /// This node forwards the shards that it leads.

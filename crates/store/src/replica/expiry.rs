@@ -207,6 +207,7 @@ impl Replica {
                 continue;
             }
             self.note_service(self.follow_leaders_horizon().is_some());
+            self.renew_lease();
             self.release_forwarded().await;
             self.propose_horizon(&mut examined).await.ok();
         }

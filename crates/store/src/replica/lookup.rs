@@ -184,6 +184,9 @@ impl Replica {
 
     /// It gives none if the lookup fails, and `None` for a trace that may have moved.
     pub async fn glances(self: &Arc<Self>, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
+        if self.check_lease().is_err() {
+            return Vec::new();
+        }
         let asked = traces.clone();
         let looking = self.look_up(|lookup| asked.into_iter().map(|trace| lookup.glance(trace)).collect());
         let mut glances: Vec<_> = looking.await.unwrap_or_default();
@@ -199,6 +202,7 @@ impl Replica {
 
     /// Every read of a trace begins here.
     pub async fn histories(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<History>, Unavailable> {
+        self.check_lease()?;
         self.histories_by(traces, |lookup, trace| lookup.marked_history(trace)).await
     }
 

@@ -5,6 +5,7 @@
 //! A [later seal](revising) of such a trace builds on its moved ones, and no other write asks the bucket.
 
 mod erasure;
+mod lease;
 mod marks;
 mod mover;
 mod pace;
@@ -100,6 +101,7 @@ pub struct Shelving {
     /// Why the last try to bring it up to date failed. Nothing waits for it meanwhile.
     failure: parking_lot::Mutex<Option<Error>>,
     fetches: revising::Fetches,
+    lease: lease::Lease,
     /// The replica has taken a horizon from its leader's status, which a move up to this position may explain.
     followed: AtomicU64,
     /// Of the packs since the replica opened.

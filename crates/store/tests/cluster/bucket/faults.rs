@@ -247,17 +247,25 @@ async fn a_node_that_was_not_given_the_bucket_denies_nothing() {
 }
 
 #[tokio::test]
-async fn the_last_replica_serves_moved_traces_without_a_quorum() {
+async fn a_replica_that_cannot_know_of_deletions_shows_no_trace_until_its_shard_has_a_quorum() {
     let mut rig = Rig::start(3, 1).await;
-    let traces = rig.store(3).await;
-    rig.move_all(3).await;
-    rig.until_off_the_disks().await;
-    rig.cluster.crash_together(&[0, 1, 2]).await;
+    let moved = rig.store(1).await[0];
+    rig.move_all(1).await;
+    let fresh = rig.store(1).await[0];
+    rig.cluster.settle().await;
+    let check = async |rig: &Rig| {
+        let reads = tokio::join!(rig.cluster.try_read(2, moved), rig.cluster.try_read(2, fresh));
+        assert_eq!([reads.0, reads.1].map(|read| read.map_err(|(status, _)| status)), [Err(503), Err(503)]);
+    };
+    rig.cluster.crash_together(&[0, 1]).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    check(&rig).await;
+    rig.cluster.crash(2).await;
     rig.cluster.run(2);
-    rig.cluster.check(&[2], &rig.writer.stored).await;
-    let latest = format!("/api/v1/traces/{}?revision=latest", traces[0]);
-    let (latest, absent) = tokio::join!(rig.cluster.get(2, &latest), rig.cluster.try_read(2, 1.into()));
-    assert_eq!((latest.0, absent.unwrap_err().0), (503, 503));
+    until("it answers", async || rig.cluster.get(2, "/api/v1/cluster").await.0 == 200).await;
+    check(&rig).await;
+    (0..2).for_each(|node| rig.cluster.run(node));
+    rig.cluster.check(&[0, 2], &rig.writer.stored).await;
 }
 
 #[tokio::test]
@@ -375,8 +383,8 @@ async fn a_trace_that_no_replica_can_read_holds_up_no_other_and_is_never_called_
     }
 }
 
-#[tokio::test]
-async fn traces_that_move_while_the_backend_is_down_are_forwarded_with_their_later_seals() {
+/// A store that forwards, whether its backend is up, and all that the backend has taken.
+async fn with_backend_down() -> (Rig, Arc<AtomicBool>, Arc<Mutex<Vec<u8>>>) {
     let (is_up, taken) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::new(Vec::new())));
     let take = {
         let (is_up, taken) = (is_up.clone(), taken.clone());
@@ -391,6 +399,29 @@ async fn traces_that_move_while_the_backend_is_down_are_forwarded_with_their_lat
     let mut rig = Rig::start(1, 1).await;
     rig.cluster.stores[0].config.api.forwarding.forward_to = Some(url.parse().unwrap());
     rig.restart_all().await;
+    (rig, is_up, taken)
+}
+
+#[tokio::test]
+async fn a_deleted_trace_is_neither_forwarded_from_the_outbox_nor_counted_as_expired() {
+    let (mut rig, is_up, taken) = with_backend_down().await;
+    let forwarding = async |rig: &Rig| rig.cluster.answer(0, "/api/v1/forwarding").await.1;
+    let ((deleted, secret), (_, other)) = (rig.leak(None).await, rig.leak(None).await);
+    until("the backend was tried", async || forwarding(&rig).await["retries"].as_u64() > Some(2)).await;
+    rig.ask("DELETE", deleted, "").await;
+    // The next try begins after the deletion.
+    let retries = forwarding(&rig).await["retries"].as_u64();
+    until("it was tried again", async || forwarding(&rig).await["retries"].as_u64() > retries).await;
+    is_up.store(true, Relaxed);
+    let ((_, later), (_, last)) = (rig.leak(Some(deleted)).await, rig.leak(None).await);
+    until("the others arrive", async || [&other, &last].iter().all(|it| it.is_in(&taken.lock().unwrap()))).await;
+    assert!([secret, later].iter().all(|it| !it.is_in(&taken.lock().unwrap())));
+    assert_eq!(forwarding(&rig).await["expired_revisions"], 0);
+}
+
+#[tokio::test]
+async fn traces_that_move_while_the_backend_is_down_are_forwarded_with_their_later_seals() {
+    let (mut rig, is_up, taken) = with_backend_down().await;
     let trace = TraceId::from(7);
     let [first, second] = [(1, "first-stay"), (2, "second-stay")].map(|(id, order)| Seal {
         trace,
