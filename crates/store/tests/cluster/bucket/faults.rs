@@ -384,7 +384,7 @@ async fn a_trace_that_no_replica_can_read_holds_up_no_other_and_is_never_called_
 }
 
 /// A store that forwards, whether its backend is up, and all that the backend has taken.
-async fn with_backend_down() -> (Rig, Arc<AtomicBool>, Arc<Mutex<Vec<u8>>>) {
+pub(super) async fn with_backend_down() -> (Rig, Arc<AtomicBool>, Arc<Mutex<Vec<u8>>>) {
     let (is_up, taken) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::new(Vec::new())));
     let take = {
         let (is_up, taken) = (is_up.clone(), taken.clone());
