@@ -54,15 +54,39 @@ pub fn folders_of(dir: &Path, keys: &[String]) -> anyhow::Result<Vec<String>> {
     Ok(keys.iter().map(|key| folder(key).unwrap_or("agent").into()).collect())
 }
 
+/// The folders that the node of this name may run from. The chart's pods of one role, which are dialled as
+/// `POD.ROLE.NAMESPACE.svc`, share a secret that was made from any one of their folders.
+fn possible_folders(dir: &Path, name: &str) -> anyhow::Result<Vec<String>> {
+    let (role, number) = name.rsplit_once('-').unwrap_or_default();
+    let list = dir.join("authority").join(format!("{role}s.json"));
+    let addresses: Vec<String> = if list.exists() { read_json(&list)? } else { Vec::new() };
+    let is_pod = |number: &usize| {
+        let labels = Vec::from_iter(addresses.get(*number).into_iter().flat_map(|it| it.split(['.', ':'])));
+        matches!(labels[..], [_, service, _, "svc", ..] if service == role)
+    };
+    if number.parse().is_ok_and(|number| is_pod(&number)) {
+        return Ok((0..addresses.len()).filter(is_pod).map(|number| format!("{role}-{number}")).collect());
+    }
+    if addresses.len() > 1 {
+        eprintln!(
+            "warning: if the node {name} ran from another node's folder, revoke that folder too. \
+             `backtrail certificates` shows each node's key."
+        );
+    }
+    Ok(vec![name.into()])
+}
+
 impl Changes {
     /// The IDs of the keys that `--revoke` names.
     pub fn revoked_keys(&self, dir: &Path) -> anyhow::Result<Vec<String>> {
         let mut entries = entries(dir)?;
         let (mut keys, folders): (Vec<_>, Vec<_>) = self.revoke.iter().cloned().partition(|word| is_key_id(word));
         for folder in folders.iter().map(|folder| folder.trim_start_matches("./").trim_end_matches('/')) {
-            entries.extend(entry(dir, folder));
             let before = keys.len();
-            keys.extend(entries.iter().filter_map(|entry| Some(entry.strip_prefix(folder)?.strip_prefix(' ')?.into())));
+            for folder in &possible_folders(dir, folder)? {
+                entries.extend(entry(dir, folder));
+                keys.extend(entries.iter().filter_map(|it| Some(it.strip_prefix(folder)?.strip_prefix(' ')?.into())));
+            }
             ensure!(
                 keys.len() > before,
                 "--revoke {folder}: {} has no such node's folder. For a host that has enrolled, give its key from \

@@ -483,3 +483,26 @@ fn the_otlp_token_changes_with_no_refusal_and_is_not_in_an_agents_folder() {
     assert_eq!(status(&new), Some(200));
     kill([agent]);
 }
+
+#[test]
+fn revoking_a_pod_revokes_the_folder_that_its_role_shares() {
+    let site = Site { dir: tempfile::tempdir().unwrap(), host: String::new() };
+    let pods = |role: &str| format!("--{role}s {role}-0.{role}.shop.svc,{role}-1.{role}.shop.svc");
+    let init = format!("init --dir . {} {},outside.example", pods("store"), pods("coordinator"));
+    let keys = || {
+        ["store-0", "coordinator-0", "coordinator-2"]
+            .map(|folder| backtrail_node::certificates::key_id_in(&site.dir.path().join(folder)).unwrap())
+    };
+    output(&mut site.command(&init)).unwrap();
+    let steps = [
+        ("store-1", [true, false, false]),
+        ("coordinator-1", [false, true, false]),
+        ("coordinator-2", [false, false, true]),
+    ];
+    for (name, expected) in steps {
+        let before = keys();
+        output(&mut site.command(&format!("{init} --revoke {name}"))).unwrap();
+        let revoked = site.read(&format!("store-0/{}", backtrail_node::certificates::REVOKED_FILE));
+        assert_eq!(before.map(|key| revoked.contains(&key)), expected, "{name}");
+    }
+}
