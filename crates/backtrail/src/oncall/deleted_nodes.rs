@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
 use anyhow::Context;
+use backtrail_node::own_name;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -73,15 +74,20 @@ pub async fn run(Args { nodes, seen: file, client }: Args) -> anyhow::Result<()>
 
 /// What to remember, and the hosts to remove.
 fn compare(mut before: Seen, nodes: Vec<String>, hosts: &[Host], now_ms: i64) -> (Seen, Vec<String>) {
-    let hosts = HashMap::<_, _>::from_iter(hosts.iter().map(|host| (&host.name, host)));
+    // A machine that is built anew under its Node's name serves under a provisional one, beside the former host.
+    let mut by_node = HashMap::<_, Vec<_>>::new();
+    for host in hosts.iter().filter(|host| host.state != "departed") {
+        by_node.entry(own_name(&host.name)).or_default().push(host);
+    }
     let (mut seen, mut gone) = (Seen::from_iter(nodes.into_iter().map(|name| (name, None))), Vec::new());
     before.retain(|name, _| !seen.contains_key(name));
     for (name, missed_ms) in before {
-        let (host, missed_ms) = (hosts.get(&name).filter(|host| host.state != "departed"), missed_ms.unwrap_or(now_ms));
+        let (mut hosts, missed_ms) = (by_node.remove(&*name).unwrap_or_default(), missed_ms.unwrap_or(now_ms));
         // A host that has left may come back for a moment, when its DaemonSet replaces the agent.
-        let heard_ms = host.map_or(Some(now_ms), |host| host.report_age_ms.map(|age_ms| now_ms - age_ms));
-        if heard_ms < Some(missed_ms + OUTLIVED_MS) {
-            gone.extend(host.filter(|host| host.state == "silent").map(|host| host.name.clone()));
+        let may_return = hosts.is_empty() && now_ms < missed_ms + OUTLIVED_MS;
+        hosts.retain(|host| host.report_age_ms.is_none_or(|age_ms| now_ms - age_ms < missed_ms + OUTLIVED_MS));
+        gone.extend(hosts.iter().filter(|host| host.state == "silent").map(|host| host.name.clone()));
+        if may_return || !hosts.is_empty() {
             seen.insert(name, Some(missed_ms));
         }
     }
@@ -104,4 +110,12 @@ fn only_a_silent_host_whose_node_was_deleted_is_removed() {
         [host("dead", "departed", 590_000), host("dying", "silent", 560_000), host("outliving", "silent", 20_000)];
     let (seen, gone) = compare(seen, names(&["not ready"]), &hosts, 600_000);
     assert_eq!((gone, Vec::from_iter(seen.into_keys())), (names(&["dying"]), names(&["dying", "not ready"])));
+}
+
+#[test]
+fn a_deleted_nodes_provisional_host_is_removed_too() {
+    let names = ["spot", "spot.provisional-0123abcd", "stays.provisional-0123abcd"];
+    let hosts = names.map(|name| Host { name: name.into(), state: "silent".into(), report_age_ms: Some(20_000) });
+    let (seen, _) = compare(Seen::new(), vec!["spot".into(), "stays".into()], &[], 0);
+    assert_eq!(compare(seen, vec!["stays".into()], &hosts, 30_000).1, names[..2]);
 }
