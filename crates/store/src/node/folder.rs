@@ -186,6 +186,21 @@ pub(super) fn move_in(staging: &Path, dir: &Path, cluster: ClusterId) -> io::Res
         return Ok(());
     }
     clear(dir)?;
+    move_rest(staging, dir, &owner)
+}
+
+/// Ends a [`move_in`] that a crash cut short. The folder then has no owner, and exactly the logs that `staging` lacks.
+pub(super) fn finish_move_in(staging: &Path, dir: &Path) -> io::Result<()> {
+    let (Ok(None), Ok(Some(owner))) = (Owner::peek(dir), Owner::peek(staging)) else { return Ok(()) };
+    let is_whole = (0..=MAX_SHARDS).all(|group| {
+        let is_placed = owner.layout.places.get(group as usize).is_some_and(|nodes| nodes.contains(&owner.address));
+        [staging, dir].iter().filter(|dir| group_dir(dir, group).join("vote").exists()).count()
+            == usize::from(is_placed)
+    });
+    if is_whole && has_entries(dir) { move_rest(staging, dir, &owner) } else { Ok(()) }
+}
+
+fn move_rest(staging: &Path, dir: &Path, owner: &Owner) -> io::Result<()> {
     for group in (0..=owner.layout.fleet_group()).filter(|&group| group_dir(staging, group).exists()) {
         std::fs::rename(group_dir(staging, group), group_dir(dir, group))?;
     }

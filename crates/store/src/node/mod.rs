@@ -66,6 +66,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     config.check_bucket()?;
     config.peers.iter().chain([&address]).try_for_each(|peer| node.security.check_dialable(peer))?;
     let lock = folder::lock(&config.data_dir)?;
+    folder::finish_move_in(&config.data_dir.join(restoring::STAGING_DIR), &config.data_dir)?;
     let saved = Owner::load(&config.data_dir)?;
     if let Some(Owner { address: owner, .. }) = saved.as_ref().filter(|saved| saved.address != address) {
         bail!("{} belongs to the node at {owner}: advertise that address, or empty it", config.data_dir.display());

@@ -22,7 +22,7 @@ use crate::replica::segment_limits;
 use crate::space::Disk;
 use crate::{blocking, disk};
 
-const STAGING_DIR: &str = "restoring";
+pub(super) const STAGING_DIR: &str = "restoring";
 const IN_A_CLUSTER: &str = "the node is in a cluster: stop every store node, and start these with empty folders";
 
 /// The restore that this node last began.

@@ -345,3 +345,25 @@ fn damage_first_pack(_: &Path, log: &Path) {
     bytes[pack..pack + 32].fill(0);
     std::fs::write(log, bytes).unwrap();
 }
+
+#[tokio::test]
+async fn a_node_that_crashes_while_it_moves_restored_logs_in_starts_again() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(10).await;
+    let folder = cluster.back_up().await;
+    cluster.empty(&[0, 1, 2]).await;
+    cluster.restore(&[folder]).await;
+    cluster.crash(0).await;
+    // Only the first group has been moved.
+    let (data, staging) = (cluster.data(0), cluster.data(0).join("restoring"));
+    std::fs::create_dir_all(&staging).unwrap();
+    for name in (1..=SHARDS).map(|group| format!("group-{group}")).chain(["cluster", "cluster-copy"].map(String::from))
+    {
+        std::fs::rename(data.join(&name), staging.join(&name)).unwrap();
+    }
+    cluster.run(0);
+    until("it is ready or has ended", async || cluster.has_ended(0) || cluster.get(0, "/ready").await.0 == 200).await;
+    assert!(!cluster.has_ended(0));
+    cluster.check(&[0], &writer.stored).await;
+}
