@@ -45,6 +45,13 @@ pub struct Delay {
     pub time: Duration,
 }
 
+/// Whether the node that measured these delays gets prompt answers from the peer. A round trip is zero until several
+/// polls have been answered, and longer than this limit once one is late.
+pub fn hears(delays: &[Delay], peer: u64) -> bool {
+    let is_prompt = |time: Duration| !time.is_zero() && time < Duration::from_millis(500);
+    delays.iter().any(|delay| delay.kind == Kind::RoundTrip && delay.peer == peer && is_prompt(delay.time))
+}
+
 /// What [`Judge::find_slow`] has said of a node over time.
 #[derive(Clone, Copy, Default)]
 pub enum Trouble {

@@ -186,11 +186,16 @@ impl Context {
         let round_trips =
             others.map(|(other, _)| (Kind::RoundTrip, node_id(other), self.view.peer(other).round_trip()));
         // A giant trace delays one shard. A slow follower is behind in all of them.
+        // The fleet's small entries can pass where no pack does, so they count only for a follower in no shard.
         let mut least = BTreeMap::new();
-        for (follower, time) in replicas.iter().flat_map(|replica| replica.replication_delays().unwrap_or_default()) {
-            least.entry(follower).and_modify(|least: &mut Duration| *least = time.min(*least)).or_insert(time);
+        for replica in &replicas {
+            let is_fleet = layout.as_ref().is_some_and(|layout| layout.fleet_group() == replica.group);
+            for (follower, time) in replica.replication_delays().unwrap_or_default() {
+                let least = least.entry(follower).or_insert((is_fleet, time));
+                *least = (is_fleet, time).min(*least);
+            }
         }
-        let replication = least.into_iter().map(|(follower, time)| (Kind::Replication, follower, time));
+        let replication = least.into_iter().map(|(follower, (_, time))| (Kind::Replication, follower, time));
         let disk = replicas.iter().map(|replica| replica.log.unwritten_for()).chain([self.reads.overdue()]).max();
         let all = round_trips.chain(replication).chain(disk.map(|time| (Kind::Disk, self.id, time)));
         all.map(|(kind, peer, time)| Delay { kind, peer, time }).collect()

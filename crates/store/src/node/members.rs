@@ -15,10 +15,11 @@ use super::folder::{self, Owner};
 use super::restoring::Restoring;
 use crate::beat::{self, BEAT};
 use crate::cluster_id::ClusterId;
+use crate::delays::hears;
 use crate::generation::Generation;
 use crate::layout::{Layout, REPLICAS, Standing};
 use crate::membership::{Contact, Hearsay, Member, Peers, Saved};
-use crate::raft::{Group, LogId, Note, log_id};
+use crate::raft::{Group, LogId, Note, log_id, node_id};
 use crate::replica::Replica;
 use crate::zones::Zones;
 use crate::{blocking, unavailable};
@@ -288,7 +289,8 @@ impl Context {
         }
         next.members.retain(|address, standing| {
             let seen = self.view.peer(address).seen();
-            let is_lost = may_give_up && seen.fresh().is_none() && seen.asked.elapsed() > self.rebuild_after;
+            let is_silent = seen.fresh().is_none() && seen.asked.elapsed() > self.rebuild_after;
+            let is_lost = may_give_up && is_silent && !self.is_heard_by_most_others(address);
             if is_lost && *standing == Standing::Active {
                 *standing = Standing::Lost;
             }
@@ -315,6 +317,12 @@ impl Context {
             replica.propose(&Note::Layout(next)).await?;
         }
         Ok(())
+    }
+
+    /// Whether most of the other live nodes hear this one, so that its silence here is the fault of a link.
+    fn is_heard_by_most_others(&self, address: &str) -> bool {
+        let others = Vec::from_iter(self.view.live().into_iter().filter(|(_, status)| status.address != self.address));
+        2 * others.iter().filter(|(_, status)| hears(&status.delays, node_id(address))).count() > others.len()
     }
 
     /// A group with no leader can copy nothing, and its places show whose abandon would give it up.

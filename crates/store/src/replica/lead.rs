@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::Replica;
+use crate::delays::hears;
 use crate::node::mandate::Mandate;
 use crate::protocol::Lead;
 use crate::raft::{Command, Leader, LogId, Note, node_id};
@@ -177,14 +178,26 @@ impl Replica {
         voters.any(|node| self.context.view.peer(&node.addr).fresh().is_some_and(|status| status.is_parting))
     }
 
+    /// Whether the node answers the polls of another voter. Those two can then go on without this leader, whose own link may
+    /// be the one at fault.
+    fn is_heard_by_voter(&self, address: &str) -> bool {
+        let (membership, id) = (self.log.membership_at(u64::MAX), node_id(address));
+        let others = membership.voter_ids().filter(|voter| *voter != self.context.id);
+        let mut statuses =
+            others.filter_map(|voter| self.context.view.peer(&membership.get_node(&voter)?.addr).fresh());
+        statuses.any(|status| hears(&status.delays, id))
+    }
+
     fn health(&self, address: &str, lately: Option<u64>) -> Health {
         let peer = self.context.view.peer(address);
         let seen = peer.seen();
         let is_refused = seen.refused.is_some_and(|since| since.elapsed() > GONE_REFUSED);
         let is_silent = seen.fresh().is_none() && seen.asked.elapsed() > GONE_REFUSED;
-        let is_given_up = || self.context.abandoned().contains(&node_id(address)) || self.has_parting_voter();
-        if is_refused || seen.asked.elapsed() > GONE_SILENT || (is_silent && is_given_up()) {
+        let is_unreached = is_refused || seen.asked.elapsed() > GONE_SILENT || (is_silent && self.has_parting_voter());
+        if (is_silent || is_refused) && self.context.abandoned().contains(&node_id(address)) {
             return Health::Gone;
+        } else if is_unreached {
+            return if self.is_heard_by_voter(address) { Health::Behind } else { Health::Gone };
         }
         let status = seen.fresh().filter(|status| !status.is_stopping);
         let health = match status.and_then(|status| status.replica(self.group)) {

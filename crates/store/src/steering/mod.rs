@@ -32,6 +32,7 @@ pub enum Health {
     /// Its process has ended, it has been silent for long, or it has no room for what it lacks.
     Gone,
     Silent,
+    /// It lacks entries, or another voter hears it and the leader has long failed to.
     Behind,
     Current,
     /// Current, and quick for long enough to be given the lead.

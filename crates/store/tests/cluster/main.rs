@@ -2,6 +2,7 @@
 
 mod absences;
 mod backup;
+mod bad_links;
 mod bucket;
 mod clocks;
 mod damage;
