@@ -382,3 +382,22 @@ fn a_backend_that_blames_half_of_all_requests_loses_only_a_bad_span() {
     assert_eq!((0..10_000).filter(|_| is_given_up(false)).count(), 0);
     assert!(is_given_up(true));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: each refused span")]
+fn known_issue_a_refused_backlog_costs_fewer_probes_than_it_has_spans() {
+    const SPANS: u32 = 100;
+    let (mut now, origin) = (Instant::now(), Origin { position: 1, committed_unix_us: 1 });
+    let failure = Failure { why: String::new(), blames_data: true, retry_after: Duration::ZERO, is_hang: false };
+    let (mut takings, mut outbox, mut probes) = (Takings::default(), Outbox::new(now), 0);
+    (0..SPANS).for_each(|_| outbox.insert(now, Request::new(Bytes::new(), origin, 1)));
+    while let Some(request) = outbox.take_due(now + Duration::from_secs(60)) {
+        now += Duration::from_millis(10);
+        for _ in 0..request.probes_needed(&failure, &takings, now) {
+            takings.add_probe(None, now);
+            probes += 1;
+        }
+        _ = outbox.gives_up(request, &failure, takings, now);
+    }
+    assert!(probes < SPANS, "KNOWN ISSUE: each refused span costs {} probes", probes / SPANS);
+}

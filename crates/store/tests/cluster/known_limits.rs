@@ -54,3 +54,46 @@ async fn known_issue_an_undecided_trace_from_before_the_raise_is_no_error_after_
     assert!(class == "undecided" || class == "error", "{class}");
     assert_eq!(class, "undecided", "KNOWN ISSUE: it is stored under its priority");
 }
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: the node that is back has no vote")]
+async fn known_issue_writes_go_on_when_a_node_returns_after_another_has_died() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    cluster.crash(0).await;
+    cluster.await_voters(2).await;
+    cluster.crash(1).await;
+    cluster.run(0);
+    let stored = tokio::time::timeout(std::time::Duration::from_secs(4), writer.store(1)).await;
+    assert!(stored.is_ok(), "KNOWN ISSUE: the node that is back has no vote");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: no node is ready")]
+async fn known_issue_a_node_that_starts_in_a_stall_is_ready_for_reads() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.crash_together(&[0, 1, 2]).await;
+    for node in [0, 1] {
+        cluster.lose_receipts(node);
+        cluster.run(node);
+    }
+    let ready = crate::harness::until("it is ready", async || cluster.get(0, "/ready").await.0 == 200);
+    let ready = tokio::time::timeout(std::time::Duration::from_secs(3), ready).await;
+    assert!(ready.is_ok(), "KNOWN ISSUE: no node is ready, so the chart's Service leads to none");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: `expires_at` has passed")]
+async fn known_issue_a_restored_traces_expiry_leaves_out_the_time_since_the_backup() {
+    let mut cluster = Cluster::start(1, |_| {}).await;
+    let trace = cluster.writer().store_unrivalled().await;
+    let folder = cluster.back_up().await;
+    cluster.crash(0).await;
+    cluster.set_clocks(7 * 86_400);
+    cluster.empty(&[0]).await;
+    cluster.restore(&[folder]).await;
+    let head = cluster.answer(0, &format!("/api/v1/traces/{trace}")).await.1;
+    let time = |field: &str| humantime::parse_rfc3339(head[field].as_str().unwrap()).unwrap();
+    let days = time("expires_at").duration_since(time("stored_at")).unwrap().as_secs() / 86_400;
+    assert_eq!(days, 7, "KNOWN ISSUE: `expires_at` has passed, though an hour is left");
+}
