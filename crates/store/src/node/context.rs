@@ -182,7 +182,9 @@ impl Context {
     fn delays(&self) -> Vec<Delay> {
         let (layout, replicas) = (self.view.layout(), self.replicas());
         let members = layout.iter().flat_map(|layout| &layout.members);
-        let others = members.filter(|(other, standing)| **other != self.address && **standing != Standing::Lost);
+        let is_away = |other, standing| standing == Standing::Lost && self.view.peer(other).fresh().is_none();
+        let others =
+            members.filter(|(other, standing)| **other != self.address && !is_away(other.as_str(), **standing));
         let round_trips =
             others.map(|(other, _)| (Kind::RoundTrip, node_id(other), self.view.peer(other).round_trip()));
         // A giant trace delays one shard. A slow follower is behind in all of them.

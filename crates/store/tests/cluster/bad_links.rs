@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use crate::harness::{Cluster, SHARDS, until};
 
+/// A leader gives a silent node up after 30 s.
+const GONE_AFTER: Duration = Duration::from_secs(33);
+
 async fn fleets_leader(cluster: &Cluster) -> usize {
     let mut leader = None;
     until("the fleet's group has a leader", async || {
@@ -20,13 +23,9 @@ async fn fleets_leader(cluster: &Cluster) -> usize {
 async fn a_leader_takes_no_vote_from_a_node_that_another_voter_hears() {
     let cluster = Cluster::start(3, |_| {}).await;
     let sick = cluster.leader().await;
-    let faults = &cluster.stores[(sick + 1) % 3].faults;
-    // The sick node's connection sticks, and its new ones reach another node, which counts as a refusal.
-    *faults.leads_to.lock().unwrap() = Some(cluster.stores[(sick + 2) % 3].config.listen);
-    *faults.holds_pieces_with.lock().unwrap() = Some(cluster.address(sick).into());
-    until("it has dialled again", async || faults.misled.load(Relaxed) > 0).await;
-    *faults.holds_pieces_with.lock().unwrap() = None;
-    tokio::time::sleep(Duration::from_secs(5)).await;
+    // Only the sick node's polls have its address.
+    *cluster.stores[(sick + 1) % 3].faults.holds_pieces_with.lock().unwrap() = Some(cluster.address(sick).into());
+    tokio::time::sleep(GONE_AFTER).await;
     until("its shard has three voters", async || {
         let voters = cluster.get(sick, "/api/v1/cluster").await.1["groups"][0]["voters"].take();
         voters.as_array().is_some_and(|voters| voters.len() == 3)
