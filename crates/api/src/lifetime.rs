@@ -16,8 +16,8 @@ use crate::reader::{Opened, Reader, Wanted};
 use crate::{Api, Lifetime, MovedTraces, Revision};
 
 const NO_BUCKET: &str = "keeping and deleting traces need a store with --bucket, and cluster version 12";
-/// The parameters of a search that narrow nothing.
-const NO_CONDITIONS: [&str; 4] = ["limit", "page", "sort", "spans"];
+/// The parameters of a search that only arrange its results.
+const ARRANGING: [&str; 4] = ["limit", "page", "sort", "spans"];
 
 impl Reader {
     /// When the trace of these revisions expires, or `None` while it is kept. `opened` is any one of them.
@@ -90,19 +90,36 @@ pub(crate) async fn delete(api: State<Api>, Path(id): Path<String>) -> Result<Js
     Ok(Json(json!({"deleted": [trace.to_string()]})))
 }
 
-/// A query that cannot be read counts, so that the search says what is wrong with it.
+/// Whether the parameter tells some traces of a range from others. A value that cannot be read counts, so that the search says what
+/// is wrong with it.
 fn is_condition(name: &str, value: &str) -> bool {
-    let is_empty_query =
-        name == "q" && value.parse::<backtrail_query::traceql::Query>().is_ok_and(|it| it.tests_nothing());
-    !(NO_CONDITIONS.contains(&name) || value.is_empty() || is_empty_query)
+    match name {
+        "start" | "end" => false,
+        "q" => !value.parse::<backtrail_query::traceql::Query>().is_ok_and(|query| query.tests_nothing()),
+        "min_duration" => crate::params::duration_ns(value) != Some(0),
+        _ => !ARRANGING.contains(&name),
+    }
+}
+
+/// Refuses the searches that a slip makes too wide, such as a script's unset variable.
+fn check_deletion(params: &mut Params) -> Result<(), Failure> {
+    let is_open_ended =
+        |name: &str, value: &str| name == "attribute" && (value.ends_with("^=") || value.ends_with("!="));
+    let empty = params.empty.iter().map(String::as_str).find(|name| !ARRANGING.contains(name));
+    if let Some(name) = empty.or(params.has(is_open_ended).then_some("attribute")) {
+        return Err(Failure::bad(format!("{name} has an empty value, so nothing was deleted")));
+    } else if params.text("draft")?.is_some() || !params.has(is_condition) {
+        return Err(Failure::bad(
+            "give a condition that the traces to delete must meet, and no draft: a range of time or {} is not enough",
+        ));
+    }
+    Ok(())
 }
 
 /// Deletes one page of a search, and answers as the search does, with `deleted` in place of `traces`.
 pub(crate) async fn delete_matching(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
     api.bucket()?;
-    if params.text("draft")?.is_some() || !params.has(is_condition) {
-        return Err(Failure::bad("give a condition that the traces to delete must meet, and no draft"));
-    }
+    check_deletion(&mut params)?;
     let Json(mut answer) = crate::search::search(api.clone(), params).await?;
     let found = answer.as_object_mut().and_then(|fields| fields.remove("traces")).unwrap_or_default();
     let ids = found.as_array().into_iter().flatten().filter_map(|trace| trace["trace_id"].as_str());

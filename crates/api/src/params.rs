@@ -13,6 +13,8 @@ use crate::error::Failure;
 /// The parameters that have not been taken yet. Empty ones, which forms send, are left out.
 pub(crate) struct Params {
     pairs: Vec<(String, String)>,
+    /// The names of those that were left out.
+    pub empty: Vec<String>,
     /// The time that a "duration ago" counts from. It begins as the store's.
     pub now_unix_ns: u64,
 }
@@ -22,8 +24,8 @@ impl FromRequestParts<Api> for Params {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, Failure> {
         let Query::<Vec<(String, String)>>(mut pairs) = Query::try_from_uri(&parts.uri).map_err(Failure::bad)?;
-        pairs.retain(|(_, value)| !value.is_empty());
-        Ok(Self { pairs, now_unix_ns: api.now_unix_ns() })
+        let empty = pairs.extract_if(.., |(_, value)| value.is_empty()).map(|(name, _)| name).collect();
+        Ok(Self { pairs, empty, now_unix_ns: api.now_unix_ns() })
     }
 }
 
@@ -75,11 +77,19 @@ impl Params {
         })
     }
 
+    fn refuse_ambiguous_unit(&self, name: &str) -> Result<(), Failure> {
+        let mut values = self.pairs.iter().filter(|(key, _)| key == name);
+        let problem = values.find_map(|(_, value)| backtrail_model::duration::ambiguity(value));
+        problem.map_or(Ok(()), |problem| Err(Failure::bad(format!("{name}: {problem}"))))
+    }
+
     pub fn duration_ns(&mut self, name: &str) -> Result<Option<u64>, Failure> {
+        self.refuse_ambiguous_unit(name)?;
         self.take(name, "a duration such as 250ms", duration_ns)
     }
 
     pub fn time_ns(&mut self, name: &str) -> Result<Option<u64>, Failure> {
+        self.refuse_ambiguous_unit(name)?;
         let now_unix_ns = self.now_unix_ns;
         self.take(name, "a time such as 2027-01-05T02:40:00Z, or a duration ago such as 15m", |text| {
             time_ns(text, now_unix_ns)

@@ -262,6 +262,7 @@ impl Rule {
 fn duration_ns<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
     let advice = "write a duration in quotes and with its unit, like \"250ms\"";
     let text = String::deserialize(input).map_err(|_| D::Error::custom(advice))?;
+    let advice = backtrail_model::duration::ambiguity(&text).unwrap_or(advice);
     let duration = backtrail_model::duration::parse(&text).map_err(|_| D::Error::custom(advice))?;
     Ok(Some(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
 }

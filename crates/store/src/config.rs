@@ -146,6 +146,12 @@ impl std::str::FromStr for Retention {
             }
             all.push((class, at_least_a_second(time.trim())?));
         }
+        if !all.iter().any(|(class, _)| *class == Category::Error) {
+            return Err(
+                "name error too, as in error=30d,baseline=1d: a class that is left out gets the list's longest time"
+                    .into(),
+            );
+        }
         let longest = all.iter().map(|(_, time)| *time).max().unwrap_or_default();
         all.retain(|(_, time)| *time < longest);
         Ok(Self { longest, shorter: all })
@@ -166,9 +172,19 @@ fn at_least_a_mebibyte(text: &str) -> Result<u64, String> {
 fn a_retention_is_one_duration_or_one_for_each_named_class() {
     let [week, month] = [7, 30].map(|days| Duration::from_hours(24 * days));
     assert_eq!("7d".parse(), Ok(Retention::from(week)));
-    assert_eq!("slow=7d".parse(), Ok(Retention::from(week)));
+    assert_eq!("error=7d".parse(), Ok(Retention::from(week)));
+    assert!("baseline=1d".parse::<Retention>().is_err_and(|problem| problem.contains("name error too")));
     assert_eq!("error=30d, slow=7d".parse(), Ok(Retention { longest: month, shorter: vec![(Category::Slow, week)] }));
-    for bad in ["", "7d,slow=1d", "slow=", "slow=0s", "slow=1d,slow=2d", "undecided=1d", "errors=1d", "slow=1d,"] {
+    for bad in [
+        "",
+        "7d,error=1d",
+        "error=",
+        "error=0s",
+        "error=1d,error=2d",
+        "error=1d,undecided=1d",
+        "error=1d,errors=1d",
+        "error=1d,",
+    ] {
         assert!(bad.parse::<Retention>().is_err(), "{bad}");
     }
 }

@@ -252,7 +252,16 @@ async fn a_search_deletes_its_matches_and_needs_a_condition() {
     rig.store(2).await;
     rig.move_all(4).await;
     leaks.push(rig.leak(None).await.0);
-    for bad in ["", "?limit=5", "?service=", "?servce=leaky", "?service=leaky&draft=true"] {
+    let slips = [
+        "?service=&start=1h",
+        "?service=leaky&host=",
+        "?end=now",
+        "?q=%7B%7D&start=1h",
+        "?min_duration=0s",
+        "?attribute=user%5E%3D",
+        "?service=leaky&start=2M",
+    ];
+    for bad in ["", "?limit=5", "?service=", "?servce=leaky", "?service=leaky&draft=true"].into_iter().chain(slips) {
         assert_eq!(rig.cluster.change("DELETE", &format!("/api/v1/traces{bad}")).await.0, 400, "{bad}");
     }
     let unknown = rig.cluster.change("DELETE", &format!("/api/v1/traces/{}", TraceId::from(1))).await;
