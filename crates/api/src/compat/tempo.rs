@@ -19,18 +19,23 @@ use crate::Api;
 use crate::doubt::DOUBT_KEY;
 use crate::error::Failure;
 use crate::otlp::{Dialect, Json, Protobuf, SPAN, tidy, write_attribute};
+use crate::params::Params;
 use crate::reader::{Opened, Wanted};
 use crate::spans::{Framed, Render, Window};
 use crate::traces::JSON;
 
 const PROTOBUF: &str = "application/protobuf";
+const NO_FILTER: &str = "a filter (q) on one trace is not supported: leave it empty, or search with trace:id";
 const NO_METRICS: &str = "TraceQL's metrics are not supported: only flagged traces are stored, so they would be false";
 
 pub(super) fn router() -> Router<Api> {
     Router::new()
         .route("/api/echo", get(async || "echo"))
         .route("/api/traces/{id}", get(async |api, id, headers| plain(first_version(api, id, headers).await)))
-        .route("/api/v2/traces/{id}", get(async |api, id, headers| plain(second_version(api, id, headers).await)))
+        .route(
+            "/api/v2/traces/{id}",
+            get(async |api, id, params, headers| plain(second_version(api, id, params, headers).await)),
+        )
 }
 
 pub(super) fn searches() -> Router<Api> {
@@ -104,7 +109,15 @@ async fn first_version(api: State<Api>, Path(id): Path<String>, headers: HeaderM
         .await
 }
 
-async fn second_version(api: State<Api>, Path(id): Path<String>, headers: HeaderMap) -> Result<Response, Failure> {
+async fn second_version(
+    api: State<Api>,
+    Path(id): Path<String>,
+    params: Params,
+    headers: HeaderMap,
+) -> Result<Response, Failure> {
+    if params.has(|name, value| name == "q" && !value.split_whitespace().flat_map(str::chars).eq("{}".chars())) {
+        return Err(Failure::bad(NO_FILTER));
+    }
     let opened = api.reader().find(id.parse()?, Wanted::Latest).await?;
     let message = opened.warnings().map(|(_, text)| text).collect::<Vec<_>>().join("; ");
     if wants_protobuf(&headers) {

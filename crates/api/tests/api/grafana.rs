@@ -166,6 +166,8 @@ async fn a_search_that_missed_a_shard_says_so_or_fails() {
     let said = cell(&traces[0].span_sets[0].attributes, "backtrail.search");
     assert_eq!(said, &Cell::Text("the search could not reach 1 of 3 shards".into()));
     assert_eq!(node.fetch(&format!("/tempo/api/search?q={}", escaped("{.nowhere=1}"))).await.status(), 503);
+    let filtered = node.fetch(&format!("/tempo/api/v2/traces/1?q={}", escaped("{.a=1}"))).await;
+    assert_eq!(filtered.status(), 400, "a filter that is ignored makes every span pass for a match");
     let metrics = node.fetch("/tempo/api/metrics/query_range?q=%7B%7D").await;
     assert!(metrics.status() == 400 && metrics.text().await.unwrap().contains("metrics are not supported"));
 }

@@ -136,18 +136,34 @@ pub enum Condition {
     Met(usize),
     /// The test has judged some values, and none meets it.
     Unmet(usize),
-    Not(Box<Condition>),
+    /// The field of this test, which demands any value, has one.
+    Present(usize),
+    Absent(usize),
     All(Vec<Condition>),
     Any(Vec<Condition>),
 }
 
 impl Condition {
+    /// A comparison with a missing value is unknown, and so is its negation. Neither holds.
+    pub fn negated(self) -> Self {
+        let each = |parts: Vec<Self>| parts.into_iter().map(Self::negated).collect();
+        match self {
+            Self::Always(holds) => Self::Always(!holds),
+            Self::Met(test) => Self::Unmet(test),
+            Self::Unmet(test) => Self::Met(test),
+            Self::Present(test) => Self::Absent(test),
+            Self::Absent(test) => Self::Present(test),
+            Self::All(parts) => Self::Any(each(parts)),
+            Self::Any(parts) => Self::All(each(parts)),
+        }
+    }
+
     pub fn holds(&self, marks: Marks) -> bool {
         match self {
             Self::Always(holds) => *holds,
-            Self::Met(test) => marks.met >> test & 1 == 1,
+            Self::Met(test) | Self::Present(test) => marks.met >> test & 1 == 1,
             Self::Unmet(test) => (marks.has & !marks.met) >> test & 1 == 1,
-            Self::Not(inner) => !inner.holds(marks),
+            Self::Absent(test) => marks.met >> test & 1 == 0,
             Self::All(parts) => parts.iter().all(|part| part.holds(marks)),
             Self::Any(parts) => parts.iter().any(|part| part.holds(marks)),
         }

@@ -36,15 +36,28 @@ pub type Problem = (usize, String);
 
 /// Each token with its bytes. The last is [`Token::End`].
 pub fn tokens(query: &str) -> Result<Vec<(Token, Range<usize>)>, Problem> {
-    let (mut tokens, mut rest) = (Vec::new(), query.trim_start());
-    while !rest.is_empty() {
+    let (mut tokens, mut rest) = (Vec::new(), query);
+    while has_token(&mut rest).map_err(|problem| (query.len() - rest.len(), problem))? {
         let start = query.len() - rest.len();
         let token = take_token(&mut rest).map_err(|problem| (start, problem))?;
         tokens.push((token, start..query.len() - rest.len()));
-        rest = rest.trim_start();
     }
     tokens.push((Token::End, query.len()..query.len()));
     Ok(tokens)
+}
+
+/// Passes over white space and comments, and says whether anything follows them.
+fn has_token(rest: &mut &str) -> Result<bool, String> {
+    loop {
+        *rest = rest.trim_start();
+        if rest.starts_with("//") {
+            take_while(rest, |next| next != '\n');
+        } else if let Some(comment) = rest.strip_prefix("/*") {
+            *rest = comment.split_once("*/").ok_or("this comment has no closing */")?.1;
+        } else {
+            return Ok(!rest.is_empty());
+        }
+    }
 }
 
 /// The text without its quotes, if it is one word.

@@ -10,6 +10,7 @@ mod matched;
 mod narrow;
 mod parser;
 mod pattern;
+mod re2;
 mod seen;
 
 use std::fmt;
@@ -109,6 +110,11 @@ impl Query {
     /// Whether it looks at no field of a span, as `{}` does.
     pub fn tests_nothing(&self) -> bool {
         self.program().tests.is_empty()
+    }
+
+    /// Whether testing a trace takes memory for each of its spans.
+    pub fn needs_tree(&self) -> bool {
+        self.program().needs_tree
     }
 
     pub(crate) fn program(&self) -> &Program {

@@ -42,11 +42,11 @@ impl Program {
 
     fn needs_of<T>(&self, condition: &Condition, of: &impl Fn(&Test, bool) -> Option<Vec<T>>) -> Needs<T> {
         match condition {
-            Condition::Met(test) => of(&self.tests[*test], true).into_iter().collect(),
+            Condition::Met(test) | Condition::Present(test) => of(&self.tests[*test], true).into_iter().collect(),
             Condition::Unmet(test) => of(&self.tests[*test], false).into_iter().collect(),
             Condition::All(parts) => parts.iter().flat_map(|part| self.needs_of(part, of)).collect(),
             Condition::Any(parts) => either(parts.iter().map(|part| self.needs_of(part, of))),
-            Condition::Always(_) | Condition::Not(_) => Vec::new(),
+            Condition::Always(_) | Condition::Absent(_) => Vec::new(),
         }
     }
 

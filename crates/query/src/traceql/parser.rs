@@ -2,9 +2,9 @@
 //!
 //! ```text
 //! query      spans ("|" "select" "(" field ("," field)* ")")* ("with" "(" hints ")")?
-//! spans      both ("||" both)*         both  related ("&&" related)*         related  set ((">" | ">>") set)*
+//! spans      both ("||" related)*      both  related ("&&" related)*         related  set ((">" | ">>") set)*
 //! set        "{" condition? "}"  |  "(" spans ")"
-//! condition  all ("||" all)*           all   unary ("&&" unary)*
+//! condition  all ("||" unary)*         all   unary ("&&" unary)*
 //! unary      "!" unary  |  "(" condition ")"  |  operand (comparison operand)?
 //! ```
 
@@ -187,9 +187,18 @@ impl<'a> Parser<'a> {
     fn spans(&mut self) -> Result<Spans, Problem> {
         let mut left = self.both()?;
         while self.take_sign("||") {
-            left = Spans::Either([left, self.both()?].into());
+            left = Spans::Either([left, self.related()?].into());
         }
-        Ok(left)
+        self.refuse_and_after_or().map(|()| left)
+    }
+
+    /// Tempo reads `a || b && c` from left to right, and most people and earlier releases do not. Either reading would mislead some.
+    fn refuse_and_after_or(&self) -> Result<(), Problem> {
+        match self.next_among(&["&&"]) {
+            Some(_) => self
+                .refuse("&& after || needs brackets: write (a || b) && c, which is what Tempo reads, or a || (b && c)"),
+            None => Ok(()),
+        }
     }
 
     fn both(&mut self) -> Result<Spans, Problem> {
@@ -230,26 +239,30 @@ impl<'a> Parser<'a> {
         Ok(Spans::Selected(self.selectors.len() - 1))
     }
 
+    /// Joins `first` with the operands that follow it, each after `sign`.
     fn joined(
         &mut self,
+        first: Condition,
         sign: &'static str,
-        part: fn(&mut Self) -> Result<Condition, Problem>,
         join: fn(Vec<Condition>) -> Condition,
     ) -> Result<Condition, Problem> {
-        let mut parts = vec![part(self)?];
+        let mut parts = vec![first];
         while self.take_sign(sign) {
-            parts.push(part(self)?);
+            parts.push(self.unary()?);
         }
         Ok(if parts.len() == 1 { parts.remove(0) } else { join(parts) })
     }
 
     fn condition(&mut self) -> Result<Condition, Problem> {
-        self.joined("||", |parser| parser.joined("&&", Self::unary, Condition::All), Condition::Any)
+        let first = self.unary()?;
+        let all = self.joined(first, "&&", Condition::All)?;
+        let any = self.joined(all, "||", Condition::Any)?;
+        self.refuse_and_after_or().map(|()| any)
     }
 
     fn unary(&mut self) -> Result<Condition, Problem> {
         if self.take_sign("!") {
-            return Ok(Condition::Not(self.nested(Self::unary)?.into()));
+            return Ok(self.nested(Self::unary)?.negated());
         } else if self.take_sign("(") {
             let inner = self.nested(Self::condition)?;
             return self.expect(")", "&&, || or )").map(|()| inner);
@@ -330,8 +343,9 @@ impl<'a> Parser<'a> {
             (other, _) => Demand::Compare(order, constant_for(&field, order, other)?),
         };
         let condition = match (&demand, is_negated) {
-            (Demand::Any, false) => Condition::Not(Condition::Met(number).into()),
-            (Demand::Any, true) | (_, false) => Condition::Met(number),
+            (Demand::Any, false) => Condition::Absent(number),
+            (Demand::Any, true) => Condition::Present(number),
+            (_, false) => Condition::Met(number),
             (_, true) => Condition::Unmet(number),
         };
         self.tests.push(Test { field, demand });
@@ -406,6 +420,12 @@ fn constant_for(field: &Field, order: Order, operand: Operand) -> Result<Constan
         }
         (Type::Id(digits), Operand::Constant(Constant::Text(id))) if is_id(&id, digits) => {
             Ok(Constant::Text(format!("{:0>digits$}", id.to_lowercase())))
+        }
+        // A bare number means nanoseconds, which every request exceeds.
+        (Type::Duration, Operand::Constant(Constant::Integer(1..) | Constant::Double(_)))
+            if *field != Field::Intrinsic(Intrinsic::EventTime) =>
+        {
+            Err(format!("{field} takes a duration with its unit, such as 250ms"))
         }
         (Type::Any | Type::Duration, Operand::DurationNs(number)) => Ok(Constant::Integer(number)),
         (Type::Any, Operand::Constant(constant))

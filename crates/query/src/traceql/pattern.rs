@@ -22,7 +22,7 @@ pub struct Pattern {
 impl Pattern {
     pub fn new(pattern: &str) -> Result<Self, String> {
         let mut parser = ParserBuilder::new().nest_limit(MOST_NESTING).dot_matches_new_line(true).build();
-        let body = parser.parse(&with_ascii_classes(pattern)).map_err(|error| match error {
+        let body = parser.parse(&super::re2::translate(pattern)).map_err(|error| match error {
             regex_syntax::Error::Parse(error) => format!("the pattern is wrong: {}", error.kind()),
             regex_syntax::Error::Translate(error) => format!("the pattern is wrong: {}", error.kind()),
             _ => "the pattern is wrong".into(),
@@ -59,25 +59,6 @@ fn anchored(body: Hir) -> Hir {
         _ => (parts, Hir::look(Look::End)),
     };
     Hir::concat([&[start], parts, &[end]].concat())
-}
-
-/// TraceQL's patterns are Go's, in which `\d`, `\s`, `\w` and `\b` know only ASCII.
-fn with_ascii_classes(pattern: &str) -> String {
-    let (mut out, mut characters) = (String::new(), pattern.chars());
-    while let Some(next) = characters.next() {
-        match (next == '\\').then(|| characters.next()).flatten() {
-            Some('d') => out += "[0-9]",
-            Some('D') => out += "[^0-9]",
-            Some('s') => out += r"[\t\n\f\r ]",
-            Some('S') => out += r"[^\t\n\f\r ]",
-            Some('w') => out += "[0-9A-Za-z_]",
-            Some('W') => out += "[^0-9A-Za-z_]",
-            Some('b') => out += r"(?-u:\b)",
-            Some('B') => out += r"(?-u:\B)",
-            escaped => out.extend([next].into_iter().chain(escaped)),
-        }
-    }
-    out
 }
 
 #[test]

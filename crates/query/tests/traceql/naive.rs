@@ -159,12 +159,17 @@ pub enum Condition {
 }
 
 impl Condition {
-    fn holds(&self, trace: &Trace, span: usize) -> bool {
+    /// `None` if that is unknown, as a comparison with a missing value is.
+    fn holds(&self, trace: &Trace, span: usize) -> Option<bool> {
         let (values, sign, constant) = match self {
-            Self::Not(inner) => return !inner.holds(trace, span),
-            Self::Join(left, "&&", right) => return left.holds(trace, span) && right.holds(trace, span),
-            Self::Join(left, _, right) => return left.holds(trace, span) || right.holds(trace, span),
-            Self::Compare(field, sign, Value::Nil) => return trace.values(span, field).is_empty() == (*sign == "="),
+            Self::Not(inner) => return inner.holds(trace, span).map(|holds| !holds),
+            Self::Join(left, sign, right) => {
+                let (sides, deciding) = ([left, right].map(|side| side.holds(trace, span)), Some(*sign == "||"));
+                return if sides.contains(&deciding) { deciding } else { sides[0].and(sides[1]) };
+            }
+            Self::Compare(field, sign, Value::Nil) => {
+                return Some(trace.values(span, field).is_empty() == (*sign == "="));
+            }
             Self::Compare(field, sign, constant) => (trace.values(span, field), *sign, constant),
         };
         let judge = |value: &Value| {
@@ -185,7 +190,7 @@ impl Condition {
             }))
         };
         let judged = Vec::from_iter(values.iter().filter_map(judge));
-        if sign.starts_with('!') { !judged.is_empty() && !judged.contains(&true) } else { judged.contains(&true) }
+        (!judged.is_empty()).then(|| judged.contains(&true) != sign.starts_with('!'))
     }
 }
 
@@ -194,7 +199,7 @@ impl fmt::Display for Condition {
         match self {
             Self::Not(inner) => write!(f, "!({inner})"),
             Self::Join(left, "&&", right) => write!(f, "{left} && {right}"),
-            Self::Join(left, sign, right) => write!(f, "({left} {sign} {right})"),
+            Self::Join(left, sign, right) => write!(f, "({left} {sign} ({right}))"),
             Self::Compare(field, sign, Value::Text(text)) => write!(f, "{field}{sign}{text:?}"),
             Self::Compare(field, sign, Value::Number(ns)) if field.ends_with("uration") => {
                 write!(f, "{field} {sign} {}us", ns / 1000.0)
@@ -217,7 +222,9 @@ impl Spans {
     pub fn find(&self, trace: &Trace) -> Vec<usize> {
         let all = 0..trace.spans.len();
         let (left, sign, right) = match self {
-            Self::Selector(condition) => return all.filter(|&span| condition.holds(trace, span)).collect(),
+            Self::Selector(condition) => {
+                return all.filter(|&span| condition.holds(trace, span) == Some(true)).collect();
+            }
             Self::Join(left, sign, right) => (left.find(trace), *sign, right.find(trace)),
         };
         let ancestors = |span: usize| std::iter::successors(trace.parent(span), |&span| trace.parent(span));
