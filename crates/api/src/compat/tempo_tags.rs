@@ -55,7 +55,7 @@ impl Api {
         let describe = move |opened: Opened| {
             let (query, item, least) = (query.clone(), item.clone(), least.clone());
             async move {
-                let mut choice = opened.choose(&query, SPANS_IN_SEARCH).await?;
+                let (mut choice, _room) = opened.choose(&query, SPANS_IN_SEARCH).await?;
                 let note = &mut |subject: Subject<'_>, value: Value<'_>| {
                     let Some(item) = item(subject, value) else { return };
                     let mut least = least.lock().expect("no holder panics");

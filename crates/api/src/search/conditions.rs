@@ -83,11 +83,12 @@ async fn are_met_by_spans(terms: &Terms, opened: &Opened) -> Result<bool, Unavai
         true => opened.contents_with_any(terms.hashes().into_iter().flatten().chain(service).collect()),
         false => opened.contents(),
     };
+    let room = if terms.query.as_ref().is_some_and(Query::needs_tree) { opened.room().await } else { None };
     let mut all_bytes = 0;
     while !terms.are_surely_met(&seen) {
         let Some(content) = contents.try_next().await? else {
             let terms = terms.clone();
-            return Ok(offload(all_bytes, move || terms.conclude(&seen)).await);
+            return Ok(offload(all_bytes, move || (terms.conclude(&seen), room)).await.0);
         };
         let (terms, bytes) = (terms.clone(), unpacked_bytes(&content));
         all_bytes += bytes;

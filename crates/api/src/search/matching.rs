@@ -3,6 +3,7 @@
 use backtrail_query::traceql::{Choice, Matched, MatchedSpan, Matching, Query, Shown};
 use futures::TryStreamExt;
 use serde_json::{Map, Value, json};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Unavailable;
 use crate::error::Failure;
@@ -14,6 +15,16 @@ use crate::reader::{Opened, offload, unpacked_bytes};
 const DEFAULT_SPANS: usize = 3;
 const MOST_SPANS: usize = 100;
 const MOST_SPANS_A_PAGE: usize = 10_000;
+/// About the most that matching holds for a span: its node, its identity and its place in the tree, while their tables grow.
+const BYTES_PER_SPAN: u64 = 256;
+/// For all the large traces that the process matches at once. It holds two of a million spans.
+const ROOM_KIB: u32 = 512 << 10;
+
+/// It serves in order of arrival. No holder waits for more of it.
+static ROOM: Semaphore = Semaphore::const_new(ROOM_KIB as usize);
+
+/// Memory for matching one trace, until it is dropped.
+pub(crate) type Room = Option<SemaphorePermit<'static>>;
 
 /// How many of each trace's matching spans a request for so many traces gets.
 pub(crate) fn take_count(params: &mut Params, name: &str, traces: usize) -> Result<usize, Failure> {
@@ -21,7 +32,18 @@ pub(crate) fn take_count(params: &mut Params, name: &str, traces: usize) -> Resu
 }
 
 impl Opened {
-    pub(crate) async fn choose(&self, query: &Query, most: usize) -> Result<Choice, Unavailable> {
+    /// Waits until there is memory for something of every span. Small traces are bounded by their number, and never wait for large ones.
+    pub(super) async fn room(&self) -> Room {
+        if self.is_small() {
+            return None;
+        }
+        let bytes = self.outline.spans.saturating_mul(BYTES_PER_SPAN).saturating_add(self.working_bytes());
+        ROOM.acquire_many((bytes >> 10).min(ROOM_KIB.into()) as u32).await.ok()
+    }
+
+    /// The room must be kept for as long as the choice.
+    pub(crate) async fn choose(&self, query: &Query, most: usize) -> Result<(Choice, Room), Unavailable> {
+        let room = self.room().await;
         let (mut contents, mut matching) = (self.contents(), Matching::new(query, self.trace, &self.evidence));
         let mut bytes = 0;
         while let Some(content) = contents.try_next().await? {
@@ -34,11 +56,11 @@ impl Opened {
             };
             matching = add(matching).await;
         }
-        Ok(offload(bytes, move || matching.choose(most)).await)
+        Ok(offload(bytes, move || (matching.choose(most), room)).await)
     }
 
     pub(crate) async fn matched(&self, query: &Query, most: usize) -> Result<Matched, Unavailable> {
-        let mut choice = self.choose(query, most).await?;
+        let (mut choice, _room) = self.choose(query, most).await?;
         let (mut contents, mut matched) = (self.contents(), Matched { count: choice.count(), spans: Vec::new() });
         while !choice.is_done()
             && let Some(content) = contents.try_next().await?

@@ -121,3 +121,24 @@ async fn every_search_refuses_what_it_cannot_run() {
     }
     assert_eq!(node.get("/api/v1/traces?sort=name").await.0, 400);
 }
+
+#[tokio::test]
+async fn giants_are_matched_only_as_far_as_there_is_memory_for_their_spans() {
+    let node = Node::start().await;
+    for trace in 1..=4 {
+        let mut giant = seal(trace, 0, Vec::new());
+        giant.headline.spans = 2_000_000;
+        // The first chunk confirms the match, so only the choice of the spans to show reads the last.
+        let chunks = node.put_chunked(giant, (1..=40).map(|id| group("host-0", "jobs", [span(id, 0, "batch")])));
+        node.store.state().stuck.insert(chunks[39]);
+    }
+    let path = format!("/api/v1/traces?q={}", escaped(r#"{name="batch"}"#));
+    let watching = async {
+        until(async || node.store.state().stuck_reads > 0).await;
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    };
+    tokio::select! {
+        () = watching => assert_eq!(node.store.state().stuck_reads, 1),
+        answer = node.get(&path) => panic!("{answer:?}"),
+    }
+}
