@@ -67,7 +67,7 @@ impl<'a> Inquiry<'a> {
 
     /// The origin of the failure that the trace was kept for, if there is one.
     pub fn failure(&self, title: &'a Node, trigger: Option<&TriggerNote>) -> Option<RootCause> {
-        let mut origin = self.flagged_failure(title, trigger)?;
+        let mut origin = self.deciding_try(self.flagged_failure(title, trigger)?);
         // Spans may name each other as parents, so the walk is bounded.
         for _ in self.nodes() {
             let next = failed_child(self.nodes(), origin).or_else(|| self.failed_dependency(origin));
@@ -82,7 +82,11 @@ impl<'a> Inquiry<'a> {
         let (basis, site) = match self.missing_callee(origin) {
             Some(site) if self.has_had_answer(origin) => (Basis::Failure, site),
             Some(site) => (Basis::Missing, site),
-            None if origin.is_running() => (Basis::Missing, origin.site()),
+            None if origin.is_running() => {
+                // A visit that crashed has no span, so its caller's is the one to look at.
+                let caller = self.nodes().iter().find(|node| node.id == origin.parent);
+                (Basis::Missing, Site { span: caller.map_or(0, |caller| caller.id), ..origin.site() })
+            }
             None => match abandoned().map(|it| it.callee).or_else(|| self.outlasting_upstream(origin)) {
                 Some(site) => (Basis::Missing, site),
                 None => (Basis::Failure, origin.site()),
@@ -91,8 +95,28 @@ impl<'a> Inquiry<'a> {
         Some(RootCause { basis, site, error })
     }
 
-    /// Whether the failure may have begun below this cause: in a callee that a reduction has dropped, in one that the span
-    /// gave up on, in one whose failure it seemed to have caught, or in an upstream that only its code tells of. Spans do not say
+    /// A queue's tries of a job are decided between like any other retries.
+    fn deciding_try(&self, failed: &'a Node) -> &'a Node {
+        let is_try = |node: &&Node| {
+            node.is(role::CONSUMER)
+                && node.failure.is_some()
+                && (&node.service, &node.name) == (&failed.service, &failed.name)
+        };
+        is_try(&failed).then(|| decisive(self.nodes().iter().filter(is_try))).flatten().unwrap_or(failed)
+    }
+
+    /// Whether a call was answered with an error by a service that has no span here, and may have lost it without a trace.
+    fn may_lack_answerer(&self, call: &Node) -> bool {
+        call.failure.as_ref().is_some_and(|failure| failure.is_answered == Some(true))
+            && !self.nodes()[node::children(self.nodes(), call.id)].iter().any(|child| child.is(role::TOP))
+            && self
+                .gaps
+                .iter()
+                .any(|gap| gap.reason == GapReason::Unverified && [0, call.id].contains(&gap.parent_span))
+    }
+
+    /// Whether the failure may have begun below this cause: in a callee that a reduction has dropped or a stock SDK has not sent,
+    /// in one that the span gave up on, in one whose failure it seemed to have caught, or in an upstream that only its code tells of. Spans do not say
     /// what was caught.
     pub fn may_stop_short(&self, cause: &RootCause) -> bool {
         let nodes = self.nodes();
@@ -103,6 +127,7 @@ impl<'a> Inquiry<'a> {
             std::iter::successors(Some(child), |parent| failed_child(nodes, parent)).take(nodes.len()).any(is_call)
         };
         is_call(span) && self.digest.may_lack_callee()
+            || cause.site.service == span.service.to_text() && self.may_lack_answerer(span)
             || span.blames_upstream()
             || self.failed_calls(span).next().is_some()
             || failed_children(nodes, span).any(began_in_call)
@@ -189,13 +214,32 @@ impl<'a> Inquiry<'a> {
             !nodes.iter().any(|it| it.is(role::CALLS) && it.is_part_of(visit) && it.start_unix_ns >= call.end_unix_ns())
         };
         let is_late = |call: &&Node| call.end_unix_ns() >= middle_unix_ns || blames_upstream && is_last(call);
-        decisive(self.failed_calls(visit).filter(is_late)).or_else(|| {
-            let local = failures.filter(|span| nodes.iter().any(|up| up.id == span.parent && is_framework(up)));
-            let query = decisive(local.clone().filter(|span| span.is(role::CALLS)));
-            // It may be the handler's span, which has failed for the query's reason or for one of its own.
-            let other = decisive(local.filter(|span| !span.is(role::CALLS)));
-            query.filter(|query| other.is_none_or(|other| passes_up(nodes, query, other))).or(other)
-        })
+        decisive(self.failed_calls(visit).filter(is_late))
+            .or_else(|| {
+                let local = failures.filter(|span| nodes.iter().any(|up| up.id == span.parent && is_framework(up)));
+                let query = decisive(local.clone().filter(|span| span.is(role::CALLS)));
+                // It may be the handler's span, which has failed for the query's reason or for one of its own.
+                let other = decisive(local.filter(|span| !span.is(role::CALLS)));
+                query.filter(|query| other.is_none_or(|other| passes_up(nodes, query, other))).or(other)
+            })
+            .or_else(|| self.last_exception(visit))
+    }
+
+    /// Writing the answer can be most of a quick visit. So a visit's own code that failed is the cause, too, if the span above it
+    /// covers all of the visit but for its unwinding, and no work began afterwards.
+    fn last_exception(&self, visit: &Node) -> Option<&'a Node> {
+        let inner = self.nodes().iter().filter(|span| !span.is(role::TOP) && span.is_part_of(visit));
+        let is_framework = |span: &Node| {
+            span.failure.is_none()
+                && !span.is(role::CALLS)
+                && span.duration_ns.saturating_add(UNWINDING_NS) > visit.duration_ns
+        };
+        let thrown =
+            inner.clone().filter(|span| span.failure.as_ref().is_some_and(|it| !it.is_bare()) && !span.is(role::CALLS));
+        let last = decisive(thrown.filter(|span| inner.clone().any(|up| up.id == span.parent && is_framework(up))))?;
+        let is_last = visit.end_unix_ns().saturating_sub(last.end_unix_ns()) < UNWINDING_NS
+            && inner.clone().all(|span| span.start_unix_ns < last.end_unix_ns());
+        is_last.then_some(last)
     }
 
     /// The visit that a gateway gave up on, if the gateway has no span for its call, as nginx has none.
@@ -359,7 +403,10 @@ pub fn failed_child<'a>(nodes: &'a [Node], parent: &Node) -> Option<&'a Node> {
 /// A failure that came after its caller had given up did not reach that caller.
 fn is_in_time(child: &Node, parent: &Node) -> bool {
     let gave_up = parent.failure.as_ref().is_some_and(|failure| failure.is_answered == Some(false));
-    !gave_up || child.duration_ns <= parent.duration_ns
+    // Clocks may disagree, so they count only after a timeout, which a failure that came in time would have prevented.
+    let timed_out = || parent.failure.as_ref().is_some_and(|failure| RootCause::names_timeout(&failure.label));
+    let ended_later = child.is(role::TOP) && !child.is_running() && child.end_unix_ns() > parent.end_unix_ns();
+    !gave_up || child.duration_ns <= parent.duration_ns && !(ended_later && timed_out())
 }
 
 /// Whether a failed span may owe its failure to this one below it. It does not if it names another error, and went on

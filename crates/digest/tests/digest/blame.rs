@@ -1,6 +1,7 @@
 //! Whether a caller or its callee is named, and that the answer says when the spans cannot tell.
 
 use backtrail_model::{Basis, Class, GapReason, Headline};
+use opentelemetry_proto::tonic::trace::v1::span::SpanKind;
 
 use crate::trace::*;
 use crate::{Case, failed_quote, kept};
@@ -111,4 +112,49 @@ fn a_span_is_not_blamed_for_the_child_of_another_span_with_its_id() {
     let handled = inner("warm", 3, 9).with_id(7).over([inner("read cache", 4, 8).failed("CacheMiss")]);
     failed_quote([handled, inner("price", 20, 49).with_id(7).failed("CacheMiss")])
         .blames(Basis::Failure, "gateway price: CacheMiss");
+}
+
+#[test]
+fn a_caller_whose_callee_may_not_have_exported_its_failure_is_named_with_doubt() {
+    let failed =
+        || failed_quote([client("GET", 2, 48).with("http.response.status_code", "500").failed("")]).stock_only();
+    failed().gap("rates-1", GapReason::Unverified, 0).gives(true, is_approximate);
+    failed().gives(false, is_approximate);
+}
+
+#[test]
+fn a_quick_failure_that_came_after_its_callers_timeout_is_not_the_cause() {
+    let late = server("customs", "GET /duty", 2465, 2467).failed("ValueError");
+    let get = client("GET", 15, 1055).with("http.request.method", "GET").failed("ReadTimeout").over([late]);
+    route("ReadTimeout", 1060, [get]).stock_only().blames(Basis::Missing, "customs GET /duty: ReadTimeout");
+}
+
+#[test]
+fn a_jobs_last_try_is_the_cause() {
+    let tries = || {
+        [(20, 1025, "TimeoutError"), (2000, 2030, "KeyError"), (3500, 3530, "KeyError")].map(
+            |(from_ms, to_ms, error)| server("worker", "charge", from_ms, to_ms).kind(SpanKind::Consumer).failed(error),
+        )
+    };
+    kept(Class::Error, "worker", "charge", server("shop", "order", 0, 10).over([inner("publish", 2, 5).over(tries())]))
+        .blames(Basis::Failure, "worker charge: KeyError")
+        .gives(id("charge", 3500), |it| it.cause.unwrap().site.span);
+}
+
+#[test]
+fn an_exception_is_the_cause_though_writing_its_answer_took_longer() {
+    let thrown = || inner("middleware", 0, 3).over([inner("handler", 1, 2).failed("TypeError")]);
+    route("HTTP 500", 8, [thrown()]).blames(Basis::Failure, "routing handler: TypeError");
+    route("HTTP 500", 8, [thrown(), inner("render", 3, 7)]).blames(Basis::Failure, "routing route: HTTP 500");
+    route("HTTP 500", 80, [thrown()]).blames(Basis::Failure, "routing route: HTTP 500");
+}
+
+#[test]
+fn a_crash_points_to_its_callers_span() {
+    let get = client("GET", 2, 48).failed("ConnectionError").over([server("rates", "lookup", 3, 40).never_ends()]);
+    failed_quote([get])
+        .counted_only()
+        .gap("rates-1", GapReason::Crashed, id("GET", 2))
+        .blames(Basis::Missing, "rates lookup: the process died")
+        .gives(id("GET", 2), |it| it.cause.unwrap().site.span);
 }
