@@ -115,6 +115,14 @@ roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: backtrai
 subjects: [{kind: ServiceAccount, name: agent, namespace: {{ .Release.Namespace | quote }} }]
 {{- end }}
 ---
+# Some clusters, such as GKE's, admit critical pods only in a namespace that has a quota for them.
+apiVersion: v1
+kind: ResourceQuota
+metadata: {name: critical-agents}
+spec:
+  hard: {pods: "1000000"}
+  scopeSelector: {matchExpressions: [{scopeName: PriorityClass, operator: In, values: [system-node-critical]}]}
+---
 # Leads each pod to the agent on its own node, and is not reachable from outside the cluster.
 apiVersion: v1
 kind: Service

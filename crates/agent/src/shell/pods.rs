@@ -130,6 +130,7 @@ pub async fn follow(config: Box<Config>, pods: Arc<Pods>) {
         pause = match watch(&config, node, &pods).await {
             Ok(()) => Duration::from_secs(1),
             Err(error) => {
+                pods.doubt_all(Instant::now());
                 tracing::warn!("cannot watch this node's pods, so new pods' spans lack their names: {error:#}");
                 (2 * pause).clamp(Duration::from_secs(1), LONGEST_PAUSE)
             }
