@@ -15,6 +15,9 @@ pub(crate) struct Summary {
     revision: Option<usize>,
     /// It is a draft.
     pub settling: bool,
+    /// Someone keeps it past its retention.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    kept: bool,
     latest_revision: Option<usize>,
     /// Given in place of a latest revision that cannot be known.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -134,6 +137,7 @@ impl Summary {
         Self {
             trace_id: opened.trace.to_string(),
             revision: is_stored.then(|| opened.revision()),
+            kept: opened.revisions.first().is_some_and(|first| first.lifetime.is_kept),
             settling: !is_stored,
             latest_revision: opened.latest_revision,
             readable_revisions: (is_stored && opened.latest_revision.is_none()).then_some(opened.readable_revisions),

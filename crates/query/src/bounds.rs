@@ -25,11 +25,17 @@ pub struct Bounds {
     pub trace: Option<TraceId>,
 }
 
-/// The bounds that a ruling can bring a trace into, or take it out of.
+/// The bounds that a ruling can bring a trace into, or take it out of, and whether the bounds name a class or a kind.
 #[derive(Clone, Copy)]
-pub struct Judgement(Option<Verdict>, Option<Proximity>);
+pub struct Judgement(Option<Verdict>, Option<Proximity>, bool);
 
 impl Judgement {
+    /// Whether a breakdown counts such a trace. It leaves out the healthy ones, unless they are asked for.
+    #[inline]
+    pub fn counts_by_cause(self, outline: &Outline) -> bool {
+        self.2 || !matches!(outline.class, Category::Baseline | Category::Cleared)
+    }
+
     pub fn is_any(self) -> bool {
         self.0.is_none() && self.1.is_none()
     }
@@ -68,7 +74,7 @@ impl Bounds {
     }
 
     pub fn judgement(&self) -> Judgement {
-        Judgement(self.verdict, self.doubt)
+        Judgement(self.verdict, self.doubt, self.class.is_some() || self.kind.is_some())
     }
 
     #[inline]

@@ -421,8 +421,10 @@ async fn examine(
     let read = async {
         let number = Revision::count(&revisions[..=places.start]);
         let opened = reader.open(trace, revisions, number).await?;
-        let has_verdict = wanted.admit(&opened.outline);
-        Ok(if has_verdict && conditions::are_met_by(terms, &opened).await? {
+        // A value of the cause finds exactly the traces that a breakdown counts under it.
+        let is_wanted =
+            wanted.admit(&opened.outline) && (terms.cause.is_empty() || wanted.counts_by_cause(&opened.outline));
+        Ok(if is_wanted && conditions::are_met_by(terms, &opened).await? {
             Examined::Matches(opened)
         } else {
             Examined::Differs

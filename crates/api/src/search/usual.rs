@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use backtrail_model::{Category, TraceId};
 
+use super::breakdown::is_usual_at;
 use super::{Bounds, READING_TIME, Terms};
-use crate::keep::FILTERED;
 use crate::reader::Opened;
 use crate::{Api, Unavailable};
 
@@ -28,7 +28,7 @@ impl Api {
             let (headline, triggers) = (&other.evidence.headline, &other.evidence.triggers);
             let is_fair = other.trace != own
                 && (&headline.service, &headline.operation) == (&entry.0, &entry.1)
-                && !triggers.iter().all(|trigger| trigger.cause.rule.ends_with(FILTERED));
+                && triggers.iter().any(|trigger| is_usual_at(&trigger.cause, &entry.0, &entry.1));
             Ok(is_fair.then_some((headline.duration_ns, other.trace)))
         };
         for active_unix_ns in [start.saturating_sub(DAY_NS)..=start, 0..=u64::MAX] {

@@ -290,3 +290,46 @@ async fn a_cause_has_no_value_of_a_span_that_shares_its_id_or_its_parents() {
     }
     assert_eq!(counts(&node, "by=tenant").await, json!([["acme", 4]]));
 }
+
+/// A healthy request that was picked for passing through this operation of `rates`.
+fn baseline(trace: u64, picked_by: &str) -> Seal {
+    let mut seal = request(trace, "a", "NO", "lookup");
+    let (rule, service) = (Cause::baseline_rule("search"), "rates".into());
+    seal.triggers[0].class = Class::Slow;
+    seal.triggers[0].cause = Cause { rule, service, operation: picked_by.into(), ..Cause::default() };
+    seal
+}
+
+#[tokio::test]
+async fn a_value_lists_the_traces_that_it_counts_and_no_baselines() {
+    let node = Node::start().await;
+    node.put(&[request(1, "a", "NO", "lookup"), baseline(2, "lookup"), baseline(3, "lookup")]);
+    for (class, traces) in [("", 1), ("baseline", 2)] {
+        assert_eq!(counts(&node, &format!("by=country&class={class}")).await, json!([["NO", traces]]));
+        let listed = node.ok(&format!("/api/v1/traces?cause=country=NO&class={class}")).await;
+        assert_eq!(items(&listed["traces"]).count(), traces);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: newer baselines of another cause have crowded it out")]
+async fn known_issue_a_causes_baseline_is_used_after_other_causes_have_had_theirs() {
+    let node = Node::start().await;
+    node.put(&[request(1, "a", "GB", "lookup"), baseline(2, "lookup")]);
+    node.put(&Vec::from_iter((100..700).map(|trace| baseline(trace, "reload"))));
+    let found = node.ok("/api/v1/breakdown?class=error").await;
+    assert_eq!(found["usual_examined"], 1, "KNOWN ISSUE: newer baselines of another cause have crowded it out");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: the failure is listed at the time of the search")]
+async fn known_issue_a_failure_keeps_its_time_when_a_search_of_the_hosts_keeps_it_again() {
+    let node = Node::start().await;
+    let mut seal = request(1, "a", "NO", "lookup");
+    let mut again = seal.triggers[0].clone();
+    (again.class, again.unix_us) = (Class::Manual, again.unix_us + 70_000_000);
+    seal.triggers.push(again);
+    node.put(&[seal]);
+    let listed = &node.ok("/api/v1/traces").await["traces"][0];
+    assert_eq!(listed["time"], listed["start"], "KNOWN ISSUE: the failure is listed at the time of the search");
+}

@@ -75,7 +75,9 @@ async fn a_slow_trace_is_put_beside_the_median_baseline_from_before_it() {
     let mut elsewhere = baseline(5, 1, "standing");
     elsewhere.headline.operation = "track".into();
     node.put(&[1, 2, 3].map(|trace| baseline(trace, [30, 10, 500][trace as usize - 1], "standing")));
-    node.put(&[baseline(4, 1, "search:filtered"), elsewhere]);
+    let mut of_another_cause = baseline(6, 1, "search");
+    of_another_cause.triggers[0].cause.service = "rates".into();
+    node.put(&[baseline(4, 1, "search:filtered"), elsewhere, of_another_cause]);
     let comparison = node.ok(&path).await;
     assert_eq!((&comparison["usual"]["duration_ns"], &comparison["chosen_among"]), (&json!(50_000_000), &json!(3)));
     let expected = [

@@ -27,6 +27,7 @@ import { setNow } from "./now.js";
  * @property {string} trace_id
  * @property {number | null} revision null for a draft
  * @property {boolean} settling
+ * @property {boolean} [kept] past its retention, until it is released
  * @property {string} verdict
  * @property {"near" | "remote" | null} doubt
  * @property {MayLack[]} may_lack

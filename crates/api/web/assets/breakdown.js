@@ -26,6 +26,9 @@ const REFRESH_MS = 20_000;
 /** Up to so many traces it is cheap, and each new one refreshes it. */
 const FEW_TRACES = 100;
 const BASELINE_SIZE = 200;
+const MOST_PLACES = 4;
+/** Against fewer healthy spans, a real difference may not show. */
+const FEWEST_USUAL = 10;
 
 /**
  * Returns a function that gives the panel. The panel is made once and loads by itself, so that it never holds up the
@@ -34,8 +37,8 @@ const BASELINE_SIZE = 200;
  */
 export function breakdownPanel(query) {
   let [filters, loadedAt, loadedTraces] = [query, -Infinity, 0];
-  /** @type {Kind | undefined} */
-  let cause;
+  /** @type {Kind[]} */
+  let causes = [];
   const chosen = new URLSearchParams(location.hash.slice(1)).get("by");
   const key = h("input", {
     value: chosen || KEYS[0],
@@ -58,7 +61,7 @@ export function breakdownPanel(query) {
   const progress = h("div", { role: "status" });
   const compare = button("Compare with healthy requests", async () => {
     compare.disabled = true;
-    await collectBaseline(cause, query, progress).then(loadApart, (problem) => fill(progress, refusal(problem)));
+    await collectBaseline(causes, query, progress).then(loadApart, (problem) => fill(progress, refusal(problem)));
     compare.disabled = false;
   });
   const keys = h("datalist", { id: "breakdown-keys" }, ...KEYS.map((value) => h("option", { value })));
@@ -75,12 +78,12 @@ export function breakdownPanel(query) {
   );
   /**
    * @param {URLSearchParams} newFilters as the API takes them
-   * @param {Kind | undefined} onlyCause
+   * @param {Kind[]} newCauses the largest first
    * @param {number} traces how many are stored, or Infinity if there are many
    */
-  return (newFilters, onlyCause, traces) => {
+  return (newFilters, newCauses, traces) => {
     if (![...newFilters.keys()].some((name) => !["start", "end"].includes(name))) return null;
-    [filters, cause] = [newFilters, onlyCause];
+    [filters, causes] = [newFilters, newCauses];
     if (performance.now() - loadedAt > REFRESH_MS || (traces !== loadedTraces && loadedTraces < FEW_TRACES)) {
       [loadedAt, loadedTraces] = [performance.now(), traces];
       loadApart().then(loadCounts);
@@ -115,22 +118,29 @@ function loader(question, show) {
 }
 
 /**
- * Keeps a sample of healthy requests, and waits until they are stored.
- * @param {Kind | undefined} cause
+ * Keeps a sample of healthy requests, and waits until they are stored. A sample is fair only to the place that it was picked by,
+ * so each of the largest causes gets its own.
+ * @param {Kind[]} causes
  * @param {URLSearchParams} query
  * @param {HTMLElement} progress
  */
-async function collectBaseline(cause, query, progress) {
+async function collectBaseline(causes, query, progress) {
   fill(progress, [note("Asking every host…")]);
   // The operation of a service that did not answer is the name of its caller's span.
-  const operation = cause ? (cause.basis === "missing" ? null : cause.operation) : query.get("operation");
-  /** @type {Kept} */
-  const kept = await askToTrigger({
-    baseline: true,
-    service: cause?.service ?? query.get("service"),
-    operation,
-    limit: BASELINE_SIZE,
-  });
+  const all = causes.map(({ service, operation, basis }) => ({
+    service,
+    operation: basis === "missing" ? null : operation,
+  }));
+  const distinct = [...new Map(all.map((place) => [JSON.stringify(place), place])).values()].slice(0, MOST_PLACES);
+  const places = distinct.length ? distinct : [{ service: query.get("service"), operation: query.get("operation") }];
+  const limit = Math.ceil(BASELINE_SIZE / places.length);
+  /** @type {Kept[]} */
+  const samples = await Promise.all(places.map((place) => askToTrigger({ baseline: true, ...place, limit })));
+  const kept = {
+    ...samples[0],
+    trace_ids: [...new Set(samples.flatMap((sample) => sample.trace_ids))],
+    unanswered_hosts: [...new Set(samples.flatMap((sample) => sample.unanswered_hosts))],
+  };
   const wanted = kept.trace_ids.length;
   fill(progress, [note(`Collecting ${count(wanted, "healthy request")}, which takes a few seconds…`)]);
   const stored = await untilStored(kept);
@@ -195,7 +205,13 @@ function distinctiveValues(found, query) {
       warning(
         `Only ${number(found.compared)} of ${count(found.examined, "trace")} are compared. No healthy request is stored for the operations of the other ${number(uncompared)}.`,
       ),
-    rows.length ? table(["Stands out", "#In these", "#Usually"], rows) : note("No value stands out."),
+    rows.length
+      ? table(["Stands out", "#In these", "#Usually"], rows)
+      : note(
+          found.usual_examined < FEWEST_USUAL
+            ? "Too few healthy requests are stored to tell what stands out."
+            : "No value stands out.",
+        ),
     note(
       `${extent(found)}, against ${count(found.usual_examined, "span")} of healthy requests.`,
       more > 0 && ` The list leaves out ${count(more, "lesser value")}.`,

@@ -96,6 +96,15 @@ export function filterForm(query, ...extras) {
 }
 
 /**
+ * Whether the reader has typed a filter and not yet searched by it.
+ * @param {HTMLFormElement} form
+ */
+export function isEdited(form) {
+  const fields = /** @type {NodeListOf<HTMLInputElement>} */ (form.querySelectorAll("[data-field] input"));
+  return [...fields].some((field) => field.value.trim() !== field.defaultValue.replace(/[\r\n]/g, "").trim());
+}
+
+/**
  * The span names of a service, or with none the operations at which requests enter any service.
  * @param {string} service
  * @returns {Promise<string[]>}

@@ -139,7 +139,7 @@ function ledgerPanel(ledger, samples, width) {
       refusal.count,
       badge(refusal.class),
       refusal.host ?? (refusal.reason === "lost" ? "not known" : "hosts that left"),
-      h("span", {}, refusal.reason, h("small", {}, REFUSALS.get(refusal.reason))),
+      h("span", { class: "reason" }, refusal.reason, h("small", {}, REFUSALS.get(refusal.reason))),
     ]);
   const unknown = ledger.unknown
     .flatMap(({ host, stretches }) => stretches.map((stretch) => ({ host, ...stretch })))

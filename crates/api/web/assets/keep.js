@@ -92,7 +92,7 @@ async function historyNote(from) {
   /** @type {{hosts: Host[]}} */
   const { hosts } = await ask("fleet").catch(() => ({ hosts: [] }));
   const short = hosts
-    .filter((host) => host.state === "up" && host.evicting && host.history_ms < now() - from)
+    .filter((host) => host.state === "up" && (host.evicting || host.lost_pools > 0) && host.history_ms < now() - from)
     .sort((a, b) => a.history_ms - b.history_ms)
     .map((host) => `${duration(host.history_ms * 1e6)} on ${host.name}`);
   return short.length > 0 && note(`Earlier requests are gone: history reaches back only ${someOf(short, 3)}.`);

@@ -4,7 +4,7 @@ import { Invalid, ask, traceLink } from "./api.js";
 import { breakdownPanel } from "./breakdown.js";
 import { causeLink, causesPanel, countCauses, shardWarning } from "./causes.js";
 import { badge, button, fill, h, note, panel, settlingBadge, table, verdictBadge, warning } from "./dom.js";
-import { address, filterForm } from "./filters.js";
+import { address, filterForm, isEdited } from "./filters.js";
 import { clock, count, duration } from "./format.js";
 import { keepPanel } from "./keep.js";
 import { deleteMatches } from "./lifetime.js";
@@ -24,12 +24,15 @@ import { newsPanel } from "./thresholds.js";
  * @typedef {object} Paging
  * @property {Paged | null} left how far the list had been paged, if the reader has come back to it
  * @property {(paged: Paged) => void} hold stops the refreshes, and remembers the list for Back
+ * @property {[number, number] | null} listed the range from the search's start to its newest trace on the screen
  */
 
 const NEWEST = 400;
 const ROWS = 50;
 const [SLICES, PER_SLICE] = [24, 25];
 const SHORTEST_RANGE_MS = 60_000;
+/** The parameters that mail and chat add to a shared link. Any other unknown one is refused, as a misspelt filter must be. */
+const TRACKING = /^(utm_\w+|gclid|fbclid)$/;
 const ATTRIBUTE_FORMS =
   "A value must match exactly, and * or quotes are part of it. Other forms are key!=value, key^=prefix and key>5.";
 
@@ -40,7 +43,7 @@ const ATTRIBUTE_FORMS =
 export async function showSearch(main, typed) {
   let query = typed;
   try {
-    query = withDates(typed, now());
+    query = withDates(new URLSearchParams([...typed].filter(([name]) => !TRACKING.test(name))), now());
   } catch (problem) {
     return fill(main, [filterForm(typed), warning(problem)]);
   }
@@ -49,7 +52,7 @@ export async function showSearch(main, typed) {
   const results = h("div", { class: "stack" });
   const [visit] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
   /** @type {Paging} */
-  const paging = { left: visit?.type === "back_forward" ? history.state : null, hold: () => {} };
+  const paging = { left: visit?.type === "back_forward" ? history.state : null, hold: () => {}, listed: null };
   const live = h("input", { type: "checkbox", checked: parseRange(query, now())[1] > now() && !paging.left });
   live.addEventListener("change", () => history.replaceState((paging.left = null), ""));
   /** @param {Paged} paged */
@@ -58,18 +61,21 @@ export async function showSearch(main, typed) {
     live.checked = live.defaultChecked = false;
     history.replaceState(paged, "");
   };
+  const form = filterForm(query, h("label", { class: "inline" }, live, "Live"));
+  const shown = () => {
+    if (isEdited(form))
+      throw new Error("The form has changed since this search, so nothing was deleted. Search first.");
+    if (!paging.listed) throw new Error("The search has no results yet, so nothing was deleted.");
+    return apiFilters(query, paging.listed);
+  };
   fill(main, [
-    filterForm(query, h("label", { class: "inline" }, live, "Live")),
+    form,
     paused,
     problems,
     // A range that has ended is not live, so nothing else would list what the hosts have kept.
     keepPanel(query, () => refresh()),
     results,
-    deleteMatches(
-      query,
-      () => apiFilters(query, parseRange(query, now())),
-      () => refresh(),
-    ),
+    deleteMatches(query, shown, () => refresh()),
   ]);
   /** @param {Record<string, string>} changes */
   const linkWith = (changes) =>
@@ -141,6 +147,7 @@ async function panels(query, width, linkWith, paging, breakdown) {
         : "Nothing that matches was flagged in this time. ",
       h("a", { href: address([["start", "7d"]]) }, "Show the last week, unfiltered"),
     );
+    paging.listed = null;
     const syntax = query.get("attribute") && note(ATTRIBUTE_FORMS);
     return [
       shardWarning(found),
@@ -172,9 +179,17 @@ async function panels(query, width, linkWith, paging, breakdown) {
   const list = await listPanel(listed, longest || found, linkWith, paging.left?.rows ?? ROWS, (rows) =>
     paging.hold({ rows, range: [from, listedUntil] }),
   );
+  paging.listed = [from, listedUntil];
   const overview = [
     causes,
-    breakdown(filters, await kind, found.next ? Infinity : found.traces.filter((trace) => trace.revision).length),
+    breakdown(
+      filters,
+      await counting.then(
+        ({ kinds }) => kinds,
+        () => [],
+      ),
+      found.next ? Infinity : found.traces.filter((trace) => trace.revision).length,
+    ),
     latency,
     rates,
     plotted.length > 0 && panel("Duration over time", legend, durationPlot(width, plotted, range, narrow)),
@@ -188,7 +203,8 @@ async function panels(query, width, linkWith, paging, breakdown) {
  * @param {Found} found
  * @param {(changes: Record<string, string>) => string} linkWith
  */
-function asides({ undecided, expired_before: expiry }, linkWith) {
+function asides({ undecided, expired_before: expiry, traces: listed }, linkWith) {
+  const exception = listed.some((trace) => trace.kept) ? ", apart from those that someone has kept" : "";
   const traces = undecided?.count
     ? `${undecided.exact ? "" : "about "}${count(undecided.count, "undecided trace")}`
     : "any undecided traces";
@@ -197,7 +213,7 @@ function asides({ undecided, expired_before: expiry }, linkWith) {
     undecided &&
       (undecided.count > 0 || !undecided.exact) &&
       h("p", { class: "warning" }, "This leaves out ", link, ", which may have failed too."),
-    expiry && note(`The retention keeps no traces from before ${clock(expiry)}.`),
+    expiry && note(`The retention keeps no traces from before ${clock(expiry)}${exception}.`),
   ];
 }
 

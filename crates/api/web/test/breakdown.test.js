@@ -148,3 +148,39 @@ test("a search for errors leads to the undecided traces beside them", async () =
   await shows(".findings", "the records cannot tell");
   await shows(".trigger .badge", "undecided");
 });
+
+test("a comparison under a filter on a service takes healthy requests of the cause's own place", async () => {
+  const through = (error) =>
+    sendChain(["door", "middle", "deep"].map((service) => ({ service, name: "work", kind: 2, error })));
+  await through();
+  await stored(await through("broken"));
+  await page.goto(`${site}/?service=middle&class=error`);
+  await page.getByText("Compare with healthy requests").click();
+  await shows(".apart", "against 1 span of healthy requests");
+});
+
+test("on a laptop's screen, selected values, a cause's words and a refusal's reason are whole", async () => {
+  const long = "many words that do not fit on one line ".repeat(4);
+  const isWhole = (selector) =>
+    page
+      .locator(selector)
+      .first()
+      .evaluate((element) => {
+        const range = element.ownerDocument.createRange();
+        range.selectNodeContents(element);
+        return range.getBoundingClientRect().right <= element.closest("td").getBoundingClientRect().right;
+      });
+  await stored(await sendChain([{ service: "wordy", name: "work", kind: 2, error: "broken", attributes: { long } }]));
+  await page.setViewportSize({ width: 1280, height: 720 });
+  await alterAnswers(/v1\/kinds/, (found) => ({
+    ...found,
+    kinds: found.kinds.map((kind) => ({ ...kind, error: long })),
+  }));
+  await page.goto(`${site}/?service=wordy&q={} | select(span.long)`);
+  assert.ok(await isWhole(".matched small"));
+  assert.ok(await isWhole("tr:has(.example) .cause small"));
+  const refusals = [{ class: "error", reason: "unreachable", host: "host-0", count: 1 }];
+  await alterAnswers(/v1\/ledger\?/, (ledger) => ({ ...ledger, refusals }));
+  await page.goto(`${site}/fleet`);
+  assert.ok(await isWhole("td small:has-text('stayed silent')"));
+});

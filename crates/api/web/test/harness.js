@@ -24,6 +24,9 @@ export const shows = (selector, hasText) => page.locator(selector, { hasText }).
 
 export const api = async (path) => (await fetch(`${site}/api/v1/${path}`)).json();
 
+/** Takes a name from docs/known-issues.md, and fails once what it names holds. */
+export const knownIssue = (name, holds) => assert.ok(!holds, `${name} is fixed: make this an ordinary test`);
+
 /** Asks until the answer is truthy, and returns it. */
 export async function until(ask) {
   for (const deadline = Date.now() + 60_000; Date.now() < deadline; await sleep(100)) {

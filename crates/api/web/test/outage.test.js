@@ -3,7 +3,19 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { NO_EXPORT_DELAY, api, named, page, restart, shows, site, startCluster, trigger, until } from "./harness.js";
+import {
+  NO_EXPORT_DELAY,
+  api,
+  knownIssue,
+  named,
+  page,
+  restart,
+  shows,
+  site,
+  startCluster,
+  trigger,
+  until,
+} from "./harness.js";
 
 startCluster("--hosts", "2", ...NO_EXPORT_DELAY);
 
@@ -25,6 +37,7 @@ test("the header still shows refusals after its store node restarts", async () =
   await page.goto(site);
   await shows("#health", "1 refused");
   await page.goto("about:blank");
+  const [first] = (await api("ledger/history")).samples;
   await restart("store-0");
   await until(() =>
     api("ledger/history").then(
@@ -34,6 +47,8 @@ test("the header still shows refusals after its store node restarts", async () =
   );
   await page.goto(site);
   await shows("#health", "1 refused before");
+  const { samples } = await api("ledger/history");
+  knownIssue("a_restarted_store_node_can_date_earlier_refusals", samples[0].time === first.time);
 });
 
 test("without a quorum the fleet view says that it is stale, and calls no host up", async () => {

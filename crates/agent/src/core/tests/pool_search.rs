@@ -184,3 +184,13 @@ fn a_host_vouches_only_for_requests_that_have_entered_it_and_ended_well() {
     let words = [(1, Match::ENDED_WELL), (2, Match::UNWELL), (3, Match::UNWELL), (4, Match::UNWELL)];
     assert_eq!(rig.pool_matches()[0].matches.least, words.map(|(trace, order)| Match { order, trace: id(trace) }));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: requests from after the range were kept")]
+fn known_issue_a_search_of_the_hosts_keeps_no_request_from_after_its_range() {
+    let mut rig = Rig::new(4 << 20);
+    rig.serve_parcels(1..=20);
+    let found = rig.find(PoolSearch { age_ms: 15..=u64::MAX, limit: 3, ..by(&["parcel.id>0"]) });
+    assert!(!found.is_empty());
+    assert!(found.iter().all(|&parcel| parcel <= 6), "KNOWN ISSUE: requests from after the range were kept");
+}

@@ -16,6 +16,7 @@ use axum::extract::State;
 use backtrail_model::{Category, Text};
 use contrast::Having;
 use foldhash::{HashMap, HashSet};
+pub(super) use picked::is_usual_at;
 use serde_json::{Value, json};
 pub(super) use values::cause_has;
 use values::{Held, Place, Values};

@@ -12,10 +12,13 @@ use crate::keep::FILTERED;
 /// It must have been picked by no more than that place or that entry. Requests that were picked for passing through
 /// anything else share whatever leads there.
 pub(super) fn stands_for(picked: &Cause, place: &Place, entry: Option<&(Text, Text)>) -> bool {
-    let names = |service: &Text, operation: &Text| {
-        (picked.service.is_empty() || answers_to(&backtrail_rules::name(service.as_bytes()), &picked.service))
-            && (picked.operation.is_empty() || picked.operation == *operation)
-    };
+    is_usual_at(picked, &place.service, &place.name)
+        || entry.is_some_and(|(service, operation)| is_usual_at(picked, service, operation))
+}
+
+/// Whether a request was picked by no more than that it has this operation.
+pub(in crate::search) fn is_usual_at(picked: &Cause, service: &Text, operation: &Text) -> bool {
     !picked.rule.ends_with(FILTERED)
-        && (names(&place.service, &place.name) || entry.is_some_and(|(service, operation)| names(service, operation)))
+        && (picked.service.is_empty() || answers_to(&backtrail_rules::name(service.as_bytes()), &picked.service))
+        && (picked.operation.is_empty() || picked.operation == *operation)
 }

@@ -4,7 +4,6 @@
 use std::collections::{BTreeSet, BinaryHeap};
 use std::time::Instant;
 
-use backtrail_model::Category;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
@@ -38,9 +37,8 @@ impl View {
         allowance: &Allowance,
     ) -> Result<Drawn, Unreadable> {
         let (mut lowest, mut candidates) = (BinaryHeap::<(u64, Candidate)>::new(), 0);
-        let wants_healthy = bounds.class.is_some() || bounds.kind.is_some();
         let take = |row: &Row| {
-            if !wants_healthy && matches!(row.outline.class, Category::Baseline | Category::Cleared) {
+            if !bounds.judgement().counts_by_cause(&row.outline) {
                 return true;
             }
             let hash = row.trace.spread(SEED);
