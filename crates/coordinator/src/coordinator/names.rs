@@ -35,3 +35,25 @@ impl Names {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the inner operation's name is not taken")]
+fn known_issue_a_stored_trace_names_its_inner_operations() {
+    use backtrail_model::{Attempt, Basis, Class, Headline, RootCause, Seal, Site};
+    let site = Site { service: "rates".into(), operation: "lookup".into(), ..Site::default() };
+    let cause = Some(RootCause { basis: Basis::Failure, site, error: "KeyError".into() }.into());
+    let headline = Headline { service: "gateway".into(), operation: "quote".into(), cause, ..Headline::default() };
+    let (base, chunks, spans, gaps, triggers, skeleton, trigger_count, filing) = Default::default();
+    let (stored_by, round, is_correction, as_of_unix_us, watched_until_unix_us) = Default::default();
+    let (trace, attempt, class) = (1u128.into(), Attempt { sealer: 1, ticket: Ticket(1) }, Class::Error);
+    #[rustfmt::skip]
+    let seal = Seal {
+        trace, attempt, base, class, chunks, spans, gaps, triggers, trigger_count, stored_by, headline, as_of_unix_us,
+        watched_until_unix_us, round, filing, is_correction, skeleton,
+    };
+    let mut names = Names::default();
+    names.note_seals(&[StoreRequest::Seal(seal.into())], ClusterKey(1), &Merger::new(<_>::default(), 1));
+    let has = |wanted: &str| names.0.values().flatten().any(|(.., name)| name == wanted);
+    assert!(has("quote"));
+    assert!(has("lookup"), "KNOWN ISSUE: the inner operation's name is not taken");
+}
