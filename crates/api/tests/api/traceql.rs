@@ -125,13 +125,17 @@ async fn every_search_refuses_what_it_cannot_run() {
 #[tokio::test]
 async fn giants_are_matched_only_as_far_as_there_is_memory_for_their_spans() {
     let node = Node::start().await;
+    let mut last_chunks = Vec::new();
     for trace in 1..=4 {
         let mut giant = seal(trace, 0, Vec::new());
         giant.headline.spans = 2_000_000;
         // The first chunk confirms the match, so only the choice of the spans to show reads the last.
         let chunks = node.put_chunked(giant, (1..=40).map(|id| group("host-0", "jobs", [span(id, 0, "batch")])));
-        node.store.state().stuck.insert(chunks[39]);
+        last_chunks.push(chunks[39]);
     }
+    // The index must have done its own reading.
+    until(async || items(&node.ok("/api/v1/traces").await["traces"]).count() == 4).await;
+    node.store.state().stuck.extend(last_chunks);
     let path = format!("/api/v1/traces?q={}", escaped(r#"{name="batch"}"#));
     let watching = async {
         until(async || node.store.state().stuck_reads > 0).await;

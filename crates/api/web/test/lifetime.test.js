@@ -124,7 +124,8 @@ test("a trace's controls say what became of a change", async () => {
   await alterAnswers(/\/keep/, (answer) => ({ ...answer, expires_at: "2020-01-01T00:00:00Z" }));
   await press("Release");
   await shows(".lifetime", /^expired$/);
-  await page.reload();
+  await page.unrouteAll();
+  await page.goto(`${site}/trace/${id}?again`);
   await shows(".lifetime", /^expires/);
   await fetch(`${site}/api/v1/traces/${id}`, { method: "DELETE" });
   await press("Keep");
