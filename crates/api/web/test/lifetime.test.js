@@ -116,12 +116,12 @@ test("a trace's controls say what became of a change", async () => {
   const id = await failure("changed");
   page.on("dialog", (dialog) => dialog.accept());
   await page.goto(`${site}/trace/${id}`);
-  await page.route(/\/keep/, (route) => route.fulfill({ status: 503, json: { error: "no quorum" } }), { times: 1 });
+  await page.route(/v1.*\/keep/, (route) => route.fulfill({ status: 503, json: { error: "no quorum" } }), { times: 1 });
   await press("Keep");
   await shows(".lifetime", "may or may not have been made");
   await press("Keep");
   await shows(".lifetime", /^kept/);
-  await alterAnswers(/\/keep/, (answer) => ({ ...answer, expires_at: "2020-01-01T00:00:00Z" }));
+  await alterAnswers(/v1.*\/keep/, (answer) => ({ ...answer, expires_at: "2020-01-01T00:00:00Z" }));
   await press("Release");
   await shows(".lifetime", /^expired$/);
   await page.unrouteAll();
@@ -135,8 +135,8 @@ test("a trace's controls say what became of a change", async () => {
 test("the page says where it has too little to go by", async () => {
   await fetch(`${site}/api/v1/traces/${await failure("scant")}/keep`, { method: "PUT" });
   await alterAnswers(/\/traces\?/, (found) => ({ ...found, expired_before: new Date().toJSON() }));
-  await alterAnswers(/\/breakdown/, (found) => ({ ...found, usual_from: "baseline", usual_examined: 1 }));
-  await alterAnswers(/\/fleet/, (fleet) => ({
+  await alterAnswers(/v1\/breakdown/, (found) => ({ ...found, usual_from: "baseline", usual_examined: 1 }));
+  await alterAnswers(/v1\/fleet/, (fleet) => ({
     ...fleet,
     hosts: fleet.hosts.map((host) => ({ ...host, lost_pools: 1 })),
   }));
