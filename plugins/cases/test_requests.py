@@ -245,8 +245,8 @@ def test_a_plug_in_that_misses_work_says_so_though_its_endpoint_is_no_agent(tmp_
         closing(Service(fleet, 0, "peer", COMMANDS["rust"])) as peer,
         closing(Service(fleet, 0, "unfit", COMMANDS[language], **settings)),
     ):
-        trace = wait_for(lambda: fleet.first(get(f"{peer}/fail")), lambda trace: not trace.is_complete)
-        assert (trace.gaps, "lacks tracecontext" in str(trace.stored["gaps"])) == ({"unverified"}, True)
+        trace = wait_for(lambda: fleet.first(get(f"{peer}/fail")), lambda trace: "lacks tracecontext" in repr(trace))
+        assert trace.gaps == {"unverified"}
 
 
 @pytest.mark.xdist_group("java")

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import aiohttp.web
+import django.http
 import falcon
 import grpc
 import pytest
@@ -87,6 +88,60 @@ def test_a_plain_wsgi_proxy_does_not_pass_on_its_callees_trail(sdk):
 
     response = Client(wsgi.OpenTelemetryMiddleware(app, tracer_provider=sdk.provider)).get("/", buffered=True)
     assert list(response.headers) == [("Vary", "*")]
+
+
+def inject_in_asgi(sdk):
+    def start():
+        propagate.inject(headers := {})
+        pairs = [(name.encode(), value.encode()) for name, value in headers.items()]
+        return {"type": "http.response.start", "status": 200, "headers": pairs}
+
+    return dict(ask(traced(sdk, answering(start)), INBOUND)[0]["headers"])[b"tracestate"].decode()
+
+
+@contextlib.contextmanager
+def injecting(sdk, set_header):
+    with sdk.tracer.start_as_current_span("GET", propagate.extract(INBOUND), trace.SpanKind.SERVER):
+        propagate.inject(headers := {})
+        set_header("Tracestate", headers["tracestate"])
+        yield
+
+
+def inject_in_falcon(sdk):
+    with injecting(sdk, (response := falcon.Response()).set_header):
+        get_global_response_propagator().inject(response, setter=FuncSetter(falcon.Response.append_header))
+    return response.get_header("tracestate")
+
+
+def inject_in_django(sdk):
+    with injecting(sdk, (response := django.http.HttpResponse(content_type="a/b", charset="ascii")).__setitem__):
+        get_global_response_propagator().inject(response)
+    return response["tracestate"]
+
+
+def inject_in_tornado(sdk):
+    handler = tornado.web.RequestHandler(tornado.web.Application(), request := Mock(method="GET", headers={}))
+    handler._transforms = []
+    with injecting(sdk, handler.set_header):
+        handler.flush()
+    return request.connection.write_headers.call_args.args[1]["tracestate"]
+
+
+def inject_in_aiohttp(sdk):
+    async def answer():
+        with injecting(sdk, response.headers.add):
+            await response.prepare(make_mocked_request("GET", "/"))
+
+    response = aiohttp.web.Response()
+    asyncio.run(answer())
+    return response.headers["tracestate"]
+
+
+@pytest.mark.parametrize(
+    "inject", [inject_in_asgi, inject_in_falcon, inject_in_django, inject_in_tornado, inject_in_aiohttp]
+)
+def test_an_inject_into_a_response_gives_no_trail_away_and_is_answered(sdk, inject):
+    assert (inject(sdk), "".join(stamps(sdk)).count("\nreply ")) == ("other=1", 1)
 
 
 def reply_of_wsgi(sdk, headers):
