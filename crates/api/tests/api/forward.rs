@@ -162,6 +162,17 @@ async fn a_ruling_that_makes_a_remote_doubt_near_is_forwarded() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a ruling")]
+async fn known_issue_a_ruling_that_only_names_a_further_host_is_forwarded() {
+    let (node, _, backend) = start().await;
+    node.put(&[filed(reaching(one(1, 0, "a"), &[]), 1, &["bystander"])]);
+    node.store.rule(&decree(1, [lost(1..=1, "crashed")]));
+    doubts_through(one(1, 1, "z"), &node, &backend).await;
+    let names = Vec::from_iter(backend.lock().unwrap().taken.iter().map(|(name, _)| name.clone()));
+    assert_eq!(names, ["a", "backtrail.revision", "z"], "KNOWN ISSUE: a ruling that changes no doubt is not sent");
+}
+
+#[tokio::test]
 async fn a_ruling_on_an_earlier_seal_that_makes_the_latest_ones_doubt_near_is_forwarded() {
     for restarts in [false, true] {
         let (mut node, config, backend) = start().await;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use backtrail_model::Ticket;
+use backtrail_model::{Doubt, Gap, HostId, Ticket};
 use backtrail_proof::Closing;
 
 use super::collection::{Collection, LastCall};
@@ -103,25 +103,31 @@ impl Finished {
     }
 
     /// If the seal may leave as it is: the time that its search has reached.
-    fn cleared_until(&self, fate: Fate<'_>) -> Option<Instant> {
+    fn cleared_until(&self, fate: Fate<'_>, Common { fleet, now, .. }: &Common) -> Option<Instant> {
         let (Fate::Quiet(closing, _) | Fate::Doubted(closing)) = fate else { return None };
         assert!(closing.last.asked_at() >= self.terms.due_at, "only a round after the wait rules out an export");
         let clearance = self.terms.clearance.as_ref().expect("only a trace that is clear enters a batch");
         // A host that was silent at the verdict may have answered both rounds since.
         let is_quiet = matches!(fate, Fate::Quiet(_, after) if after < Some(self.dates.born_at.instant()));
         let is_unchanged = is_quiet && clearance.silent == closing.named.awaited().len();
+        // A host that was only late at the verdict may have sent nothing since.
+        let is_outdated = |gap: &Gap| {
+            let host = gap.host.as_deref().filter(|_| gap.cause == Some(Doubt::Late));
+            host.and_then(|name| fleet.get(HostId::of(name))).is_some_and(|host| !fleet.may_only_be_late(host, *now))
+        };
+        let is_unchanged = is_unchanged && (clearance.silent == 0 || !self.seal().gaps.iter().any(is_outdated));
         is_unchanged.then(|| closing.last.asked_at())
     }
 
     /// Sends the seal of a packed trace to the store, if it may leave as it is. Returns whether it did.
     pub(crate) fn leave_packed(&mut self, fate: Fate<'_>, shared: &mut Shared) -> bool {
-        self.cleared_until(fate).is_some_and(|until| self.commit(until, shared))
+        self.cleared_until(fate, shared.common()).is_some_and(|until| self.commit(until, shared))
     }
 
     /// The trace as a collection. That is committing, unless it needs another decision.
     pub(crate) fn leave(self, fate: Fate<'_>, shared: &mut Shared) -> Box<Collection> {
         let (Fate::Quiet(closing, _) | Fate::Doubted(closing)) = fate else { return self.reopen() };
-        let (until, (mut collection, clearance)) = (self.cleared_until(fate), self.unpack());
+        let (until, (mut collection, clearance)) = (self.cleared_until(fate, shared.common()), self.unpack());
         match until.zip(clearance) {
             Some((until, clearance)) => collection.commit(clearance.sealed, Some((clearance.since, until)), shared),
             None => collection.commit_with_doubts(closing, shared),

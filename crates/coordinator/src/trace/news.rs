@@ -163,9 +163,22 @@ impl Collection {
     /// is flagged itself, all its hosts are asked again, and given back their links. One that is silent then does so at a revisit.
     pub(super) fn want_links(&mut self, shared: &Shared) {
         let Some(base) = self.base.as_ref().filter(|_| self.are_links_due()) else { return };
-        for index in Vec::from_iter(base.hosts.iter().filter_map(|&id| shared.fleet.find(id))) {
+        let mut hosts = Vec::from_iter(base.hosts.iter().filter_map(|&id| shared.fleet.find(id)));
+        hosts.extend(self.pass_on_links(&shared.fleet));
+        for index in hosts {
             self.stream(index, shared).is_wanted = true;
         }
+    }
+
+    /// Gives the links of the hosts that have left to one that is heard, and returns that host. Any host can fire for them.
+    fn pass_on_links(&mut self, fleet: &Fleet) -> Option<HostIndex> {
+        let has_left = |&(id, _): &(HostId, _)| fleet.get(id).is_none_or(|host| !host.may_return());
+        self.triggers.links.iter().find(|link| has_left(link))?;
+        let heard = fleet.iter().filter(|(_, host)| host.departure.is_none() && host.link.is_some());
+        let (index, heir) = heard.min_by_key(|(_, host)| host.quiet_since().map(std::cmp::Reverse))?;
+        let orphans = Vec::from_iter(self.triggers.links.extract_if(.., has_left));
+        self.triggers.keep_links(orphans.into_iter().map(|(_, trace)| (heir.id, trace)));
+        Some(index)
     }
 
     pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {

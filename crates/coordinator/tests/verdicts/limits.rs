@@ -135,8 +135,10 @@ fn a_visit_that_has_shed_spans_after_a_missed_release_leaves_a_gap_in_each_misco
         assert!(rig.revise(0, 20_000).ends_with(last), "{:?}", rig.verdicts());
         let has_gap = |verdict: &String| verdict.ends_with("host-0 evicted") || verdict.ends_with(last);
         assert!(rig.verdicts()[1..].iter().all(has_gap), "{:?}", rig.verdicts());
-        let stored = rig.revisions.iter().flat_map(|(_, seal)| seal.spans.to_otlp());
-        assert_eq!(stored.map(|group| group.count).sum::<u32>(), 3, "only the count may be short");
+        // A revision that a ruling made is a copy of its seal.
+        let seals = std::collections::BTreeMap::from_iter(rig.revisions.iter().map(|(_, seal)| (seal.base, seal)));
+        let stored: u32 = seals.values().flat_map(|seal| seal.spans.to_otlp()).map(|group| group.count).sum();
+        assert_eq!(stored, if loses_pool { 2 } else { 3 }, "only the count may be short");
     }
 }
 

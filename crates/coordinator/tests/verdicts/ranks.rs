@@ -180,6 +180,17 @@ fn a_related_traces_links_are_kept_by_the_store_and_given_back_once() {
 }
 
 #[test]
+fn another_host_follows_the_stored_links_of_one_that_has_left() {
+    let mut rig = stored_as_related();
+    rig.say_goodbye(1, Vec::new(), Default::default());
+    rig.kill(1);
+    rig.run(1000);
+    rig.fire(3, Class::Manual);
+    rig.run(2000);
+    assert_eq!(Vec::from_iter(rig.hosts.iter().flat_map(|host| host.links_given.clone())), [7.into()]);
+}
+
+#[test]
 fn a_silent_host_of_a_related_trace_that_is_flagged_is_asked_when_it_is_back() {
     let mut rig = stored_as_related();
     rig.hosts.iter_mut().for_each(|host| (host.believes_stored, host.asked_as) = (true, None));

@@ -1,7 +1,7 @@
 //! Hosts that stay silent: what they cost other traces, and what is said of them.
 
 use backtrail_model::{Class, Doubt, HostInfo, RosterEntry};
-use backtrail_wire::store::StoreReply;
+use backtrail_wire::store::{StoreReply, StoreRequest};
 
 use crate::rig::{Rig, TRACE, Via};
 
@@ -262,22 +262,23 @@ fn a_manual_trigger_whose_hosts_are_all_silent_is_stored_once_one_is_back() {
 
 #[test]
 fn a_host_that_has_long_been_silent_is_not_late_after_the_coordinators_own_trouble() {
-    for (cut_at_ms, is_cut) in [4_000, 5_000, 5_300, 5_600].into_iter().flat_map(|ms| [(ms, true), (ms, false)]) {
-        let mut rig = Rig::on_defaults(4);
-        rig.hosts[3].is_paused = true;
-        rig.pair(Via::Proxy);
-        assert_eq!(rig.collect(0, 12_000), ["2 spans, host-3 unverified"]);
-        rig.begin_trace(1_u128.into());
-        rig.pair(Via::Proxy);
-        rig.collect(0, cut_at_ms);
-        match is_cut {
-            true => rig.hosts.iter_mut().for_each(|host| host.stalled_until_ms = rig.now_ms + 1_200),
-            false => rig.now_ms += 1_200,
-        }
-        rig.run(5_000);
-        let gaps = &rig.revisions[0].1.gaps;
-        assert!(gaps.iter().all(|gap| gap.host.is_none() || gap.cause == Some(Doubt::Unreachable)), "{gaps:?}");
-    }
+    let mut rig = Rig::on_defaults(4);
+    rig.hosts[3].is_paused = true;
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 12_000), ["2 spans, host-3 unverified"]);
+    rig.begin_trace(1_u128.into());
+    rig.pair(Via::Proxy);
+    rig.collect(0, 1_000);
+    // The trigger has the trace judged again just after a pause.
+    rig.now_ms += 1_200;
+    rig.run(300);
+    rig.collect(2, 100);
+    assert_eq!(rig.core.draft(rig.trace).unwrap().gaps[0].cause, Some(Doubt::Unreachable));
+    rig.is_store_down = true;
+    rig.run(300);
+    let hosts =
+        rig.core.poll_store().find_map(|it| if let StoreRequest::Sync(it) = it { Some(it.vitals.hosts) } else { None });
+    assert_eq!(hosts, Some(3), "it counts for no weight either");
 }
 
 #[test]

@@ -17,6 +17,8 @@ const UNHEARD_MS: u64 = 2_400;
 /// A coordinator owns nothing until it hears this share of the hosts that its best peer does. Each host that it lacks
 /// would be missing from its traces. A tenth leaves room for agents that are restarting.
 const REACH: f64 = 0.9;
+/// Coordinators notice one host's death within this time of each other. In a small fleet that host is over a tenth.
+const NOTICED_MS: u64 = 1_000;
 /// A coordinator that has stopped syncing stays listed for this long, so that agents keep dialling it while it restarts.
 const LISTED_MS: u64 = 60_000;
 /// Agents keep a link to each. It is far more than any fleet needs, and bounds the table.
@@ -39,6 +41,8 @@ struct Member {
     hosts: u32,
     delay_ms: u32,
     heard_ms: u64,
+    /// Until then it is credited with one of the hosts that it has just lost, which its peers may be about to lose too.
+    credited_until_ms: u64,
 }
 
 impl Balancer {
@@ -52,10 +56,10 @@ impl Balancer {
         if is_new && self.members.len() >= MOST_MEMBERS {
             return self.tier.clone();
         }
-        self.members.insert(
-            vitals.identity.clone(),
-            Member { hosts: vitals.hosts, delay_ms: vitals.delay_ms, heard_ms: clock_ms },
-        );
+        let member = self.members.entry(vitals.identity.clone()).or_default();
+        let credited_until_ms =
+            if vitals.hosts < member.hosts { clock_ms + NOTICED_MS } else { member.credited_until_ms };
+        *member = Member { hosts: vitals.hosts, delay_ms: vitals.delay_ms, heard_ms: clock_ms, credited_until_ms };
         let is_due = clock_ms >= self.round_ms;
         if is_due {
             self.round_ms = clock_ms + ROUND_MS;
@@ -71,7 +75,10 @@ impl Balancer {
     fn adopt(&mut self, vitals: &Vitals) {
         let adopted = |(identity, weight): &(Identity, u8)| {
             let hosts = if *weight > 0 { vitals.hosts } else { 0 };
-            (identity.clone(), Member { hosts, delay_ms: vitals.delay_ms, heard_ms: self.clock_ms })
+            (
+                identity.clone(),
+                Member { hosts, delay_ms: vitals.delay_ms, heard_ms: self.clock_ms, credited_until_ms: 0 },
+            )
         };
         self.members = vitals.tier.members.iter().map(adopted).collect();
         (self.tier, self.adopted_until_ms) = (vitals.tier.clone(), self.clock_ms + SYNC_MS);
@@ -92,7 +99,8 @@ impl Balancer {
         let is_measure =
             |member: &&Member| is_heard(member) && member.delay_ms.saturating_sub(usual_ms) <= usual_ms / 2;
         let most_hosts = self.members.values().filter(is_measure).map(|member| member.hosts).max().unwrap_or(0);
-        move |member| is_heard(member) && f64::from(member.hosts) >= REACH * f64::from(most_hosts)
+        let hosts = |member: &Member| member.hosts.saturating_add((self.clock_ms < member.credited_until_ms).into());
+        move |member| is_heard(member) && f64::from(hosts(member)) >= REACH * f64::from(most_hosts)
     }
 
     fn publish(&mut self, unix_ms: u64) {

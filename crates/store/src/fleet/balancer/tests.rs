@@ -102,3 +102,13 @@ fn a_new_coordinator_owns_nothing_beside_loaded_peers_until_the_hosts_have_diall
     (rig.delays_ms, rig.hosts[2]) = ([Some(3_000), Some(3_000), Some(1_000)], 20);
     assert_eq!(rig.run(600), [100, 100, 0]);
 }
+
+#[test]
+fn the_first_coordinator_to_notice_a_death_in_a_small_fleet_keeps_its_traces() {
+    let mut rig = Rig::new();
+    rig.hosts = [5; 3];
+    rig.run(2_000);
+    rig.hosts[0] = 4;
+    assert_eq!(rig.run(600), [FULL_WEIGHT; 3]);
+    assert_eq!(rig.run(1_000), [0, FULL_WEIGHT, FULL_WEIGHT], "the others still hear that host");
+}
