@@ -27,7 +27,18 @@ The topmost span's own trigger judges its duration, so such a slow trigger is pr
 ## The cost
 
 A small fleet behind an ingress passes 2% by the allowance alone. The lab's scenarios therefore report presumed traces apart, and hold them to the allowance.
-`storm-stock --hosts 12 --rps 40 --seconds 14 --seed 1` stored 12.0% of its healthy requests as presumed, and 2.8% for other reasons. `storm-mixed` stored 6.9% and 1.5%. Neither was run again at full size.
+`storm-stock --hosts 12 --rps 40 --seconds 14 --seed 1` stored 12.0% of its healthy requests as presumed, and 2.8% for other reasons. `storm-mixed` stored 6.9% and 1.5%.
+
+`storm-stock --hosts 24 --rps 300 --seconds 20 --coordinators 2 --stores 1 --seed 1175307796` ran once with each release, on three cores of a crowded machine. Nothing was run at full size.
+
+| | 0.8.0 | Now |
+| --- | --- | --- |
+| Healthy requests stored as presumed; for other reasons | 0; 1.70% | 12.2%; 1.75% |
+| Requests over their entry's p99 that are stored | 89.3% | 96.4% |
+| Suspects, and looks at all hosts, for a request | 0.56 and 0.45 | 0.61 and 0.48 |
+| A survived error against a stored trace: CPU; bytes | 0.13; 0.07 | 0.80; 0.54 |
+
+The last row now misses its limit of a third at this size. The allowance of 24 hosts is larger than all the run's presumed errors, so about half of the survived errors are stored.
 
 ## Why other fleets store over 2%
 
