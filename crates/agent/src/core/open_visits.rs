@@ -292,6 +292,7 @@ impl Agent {
             visit.checked |= may_be_resent;
             if is_hung {
                 visit.excuse();
+                self.totals.hangs_fired_ms = self.totals.hangs_fired_ms.max(Some(visit.since_ms));
             }
             let mut keep_given_up = |visit: &Visit, is_kept: bool| {
                 match is_kept {

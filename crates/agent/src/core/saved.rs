@@ -60,6 +60,9 @@ pub struct Totals {
     /// The host's provisional name, and the first sequence number past the triggers that it fired under that.
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub former_name: Option<(HostId, u64)>,
+    /// The visits that began by then have had their turn to fire as hung.
+    #[serde(default, with = "backtrail_model::version::Since::<13>")]
+    pub hangs_fired_ms: Option<u64>,
 }
 
 impl Totals {
@@ -354,6 +357,9 @@ impl Agent {
                 .map_or(Some(visit.since_ms) <= forgotten_ms, |pin| pin.doubts != Doubts::None);
             may_lack_end || pool.evicted.contains(&pool.memory, key.hash(trace))
         });
+        // A pool of version 12 does not say which hangs have fired, and any of its pins may be for one.
+        let due_ms = now.ms.saturating_sub(self.real_horizon_ms() / 2);
+        let hangs_fired_ms = *self.totals.hangs_fired_ms.get_or_insert(due_ms);
         for (hash, SavedPin { trace, doubts, asked, pending, bookmark }) in pins {
             let mut pin = self.gather(trace, hash);
             (pin.asked, pin.pending) = (asked.map(|trigger| Asked::new(trigger, now.ms)), pending);
@@ -366,8 +372,7 @@ impl Agent {
             if !self.pins.restore(hash, pin) {
                 return Err(Unusable::Corrupt);
             }
-            // Had one of its visits been open too long, the trace would be pinned just as it is.
-            self.visits.excuse(trace, now.ms.saturating_sub(self.real_horizon_ms() / 2));
+            self.visits.excuse(trace, hangs_fired_ms);
         }
         self.visits.assume_latest_arrivals(now.ms);
         // Late work that was put off is not in the journal, and what came while no agent ran may outlast its watch.

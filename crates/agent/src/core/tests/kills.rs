@@ -166,3 +166,18 @@ fn mangled_batches_never_panic_and_never_reach_another_trace() {
     rig = rig.restart();
     assert_eq!(rig.pull(0, 1 << 20), (span(1 << 20, 0, 100), false));
 }
+
+#[test]
+fn a_pinned_request_whose_hang_falls_due_while_no_agent_runs_fires_once() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.receive(0, ToAgent::ClusterVersion(Version::NEWEST));
+    rig.record(&[begin(1, 1, backtrail_model::record::flag::AUTOMATIC | backtrail_model::record::flag::ENTRY)]);
+    rig.store(1, Class::Slow, None);
+    rig.wait(HORIZON_MS / 2 - 3_000);
+    for _ in 0..2 {
+        rig.now.ms += 6_000;
+        rig = rig.restart();
+        rig.wait(4_000);
+        assert_eq!(rig.counts(Class::Slow).fired, 1);
+    }
+}
