@@ -51,3 +51,18 @@ fn a_dead_coordinators_hold_lapses_once_its_heir_could_have_renewed_it() {
     rig.wait(HOLD_MS);
     assert!(!rig.is_pinned(1));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: nothing tells")]
+fn known_issue_the_holds_of_refused_errors_leave_their_room_to_new_errors() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let refused = Vec::from_iter(1..200);
+    rig.record(&Vec::from_iter(refused.iter().map(|&trace| span(trace, 0, 10))));
+    let mut call = RollCall::default();
+    call.held[backtrail_model::Rank::Error as usize] = refused.iter().map(|&it| KEY.fingerprint(id(it))).collect();
+    rig.receive(0, ToAgent::RollCall(Box::new(call)));
+    // The coordinator refuses them all, and so renews none.
+    rig.wait(HOLD_MS / 2);
+    rig.fire(1_000, Class::Error);
+    assert!(rig.is_pinned(1_000), "KNOWN ISSUE: nothing tells a host that a held trace was refused");
+}

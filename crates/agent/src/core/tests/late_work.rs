@@ -128,3 +128,15 @@ fn late_work_gets_a_turn_in_a_window_that_newer_triggers_keep_full() {
     rig.receive(0, ToAgent::OffersRead(100));
     assert!(rig.offers().iter().any(|(_, offer)| offer.trace == id(1)));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: only the agent's memory")]
+fn known_issue_a_refused_error_is_listed_when_its_trace_is_flagged_after_a_restart() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[span(1, 0, 50)]);
+    rig.fire(1, Class::Error);
+    rig.answer_offer(owners(1)[0], 1, Outcome::Refused { class: Class::Error, reason: RefusalReason::Overload });
+    let mut rig = rig.restart();
+    rig.ask(0, 1, Class::Manual);
+    assert!(!rig.offers().is_empty(), "KNOWN ISSUE: only the agent's memory has a refused trigger");
+}
