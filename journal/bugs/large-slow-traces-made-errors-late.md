@@ -12,4 +12,4 @@
 
 **Cost.** Two moving means for each trace. Nothing changes until slow traces are twice the mean.
 
-**Test.** `only_slow_traces_that_are_far_larger_than_the_mean_count_as_several`.
+**Test.** `large_slow_traces_count_as_several_while_hosts_answer_late` and `only_slow_traces_that_are_far_larger_than_the_mean_count_as_several`.

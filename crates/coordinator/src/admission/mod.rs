@@ -17,6 +17,7 @@ mod ramp;
 mod sizes;
 #[cfg(test)]
 mod tests;
+mod wide;
 
 pub(crate) use admitted::Admitted;
 pub use capacity::Bottleneck;
@@ -29,6 +30,7 @@ pub(crate) use pulls::Pulls;
 pub(crate) use queue::{Admission, Place, Queue, Seat};
 pub(crate) use ramp::Ramp;
 pub(crate) use sizes::Sizes;
+pub(crate) use wide::{Precedence, Reservation, last_that_fits};
 
 /// Admission is reviewed this often.
 pub(crate) const PERIOD: crate::time::Micros = crate::time::millis(100);

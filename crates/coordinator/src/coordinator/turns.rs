@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::Coordinator;
 use super::effects::Assumed;
-use crate::admission::HOLDS_COSTLY_FROM;
+use crate::admission::{HOLDS_COSTLY_FROM, Reservation, last_that_fits};
 use crate::ids::{LinkId, part_of_ticket};
 use crate::part::{Errand, Giant, Input, Part, Quota, USUAL_BYTES};
 use crate::stats::Stats;
@@ -34,14 +34,16 @@ pub(super) struct Berth {
     pub stats: Stats,
     /// Its seals that the store has yet to answer.
     pub committing: u64,
+    /// Those of its wide requests, after its last turn.
+    reservations: Vec<Reservation>,
     /// Links that have closed, and whose last messages may be in `input`.
     closed: Vec<LinkId>,
 }
 
 impl Berth {
     pub(super) fn new(number: usize) -> Self {
-        let (input, stats, closed) = Default::default();
-        Self { part: Some(Box::new(Part::new(number))), input, stats, committing: 0, closed }
+        let (input, stats, closed, reservations) = Default::default();
+        Self { part: Some(Box::new(Part::new(number))), input, stats, committing: 0, reservations, closed }
     }
 
     pub(super) fn is_at_rest(&self) -> bool {
@@ -191,7 +193,9 @@ impl Coordinator {
         let limit_bytes = (settings.memory / 2).min(self.pulls.window() * USUAL_BYTES);
         let is_large = self.common.fleet.len() >= HOLDS_COSTLY_FROM;
         let spare_per_s = self.pulls.per_s() * if is_large { SPARE_SHARE } else { 1.0 };
+        let reservations = self.parts.iter().flat_map(|berth| &berth.reservations).copied().collect();
         Quota {
+            last_wide: last_that_fits(reservations, settings.memory),
             bulk_bytes: (limit_bytes / 2 / parts.min(GIANTS_AT_ONCE) as u64).clamp(1, settings.memory / 8),
             most_walking: self.pulls.window().div_ceil(parts as u64),
             committing: self.parts[number].committing,
@@ -228,6 +232,10 @@ impl Coordinator {
         }
         self.was_blocked |= std::mem::take(&mut part.budget.was_blocked);
         berth.stats = part.stats;
+        for precedence in part.budget.reservations.values_mut().map(|it| &mut it.precedence) {
+            precedence.since = precedence.since.min(self.common.now);
+        }
+        berth.reservations = part.budget.reservations.values().copied().collect();
         berth.part = Some(part);
         self.stats.sum_up(self.parts.iter().map(|berth| &berth.stats));
     }

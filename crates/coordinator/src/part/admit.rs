@@ -8,7 +8,7 @@ use smallvec::smallvec;
 use super::advance::DECISIONS_PER_TURN;
 use super::backlog::{Claim, Waiting};
 use super::{LASTING_REASONS, Turn, refusal_key};
-use crate::admission::{Admission, Admitted, Place, Seat, most_held};
+use crate::admission::{Admission, Admitted, Place, Precedence, Seat, most_held};
 use crate::time::{DELIVERY, Instant, Micros, SILENCE, millis};
 use crate::trace::{Charge, Collection, Effect};
 
@@ -25,6 +25,8 @@ const OUT_OF_TURN: f64 = 0.05;
 pub(crate) struct Quota {
     /// For the large pieces that are being pulled.
     pub bulk_bytes: u64,
+    /// The last wide request that may have grants. One that has only just reserved waits for the next turn.
+    pub last_wide: Option<Precedence>,
     pub most_walking: u64,
     /// The seals that it has sent, and that the store has yet to answer.
     pub committing: u64,
@@ -157,7 +159,7 @@ impl Turn<'_> {
         self.begin_out_of_turn();
         for _ in 0..BEGUN_IN_A_TURN.0.min(BEGUN_IN_A_TURN.1 / self.budget.usual_bytes.max(1)) {
             let Some(lowest) = self.lowest_rank_to_begin() else { break };
-            if self.backlog.queued() == 0 && !(lowest == Rank::Related && self.queue_inherited_early()) {
+            if self.backlog.queued() == 0 && !(lowest <= Rank::Slow && self.queue_inherited_early()) {
                 break;
             }
             let in_time_from = self.shared.now - self.quota.longest_in_time;
@@ -181,7 +183,7 @@ impl Turn<'_> {
 
     /// The oldest trace and the oldest late work take turns. They pass every rank and window, but not the bounds on memory.
     fn begin_out_of_turn(&mut self) {
-        if self.budget.out_of_turn < 1.0 || self.backlog.queued() == 0 || !self.has_room_to_begin() {
+        if self.budget.out_of_turn < 1.0 || self.backlog.queued() == 0 {
             return;
         }
         let (queue, now) = (&self.backlog.queue, self.shared.now);
@@ -190,16 +192,24 @@ impl Turn<'_> {
             queue.oldest_of(LATE_WORK.0.into(), LATE_WORK.1).filter(|&(since, _)| now - since > SILENCE.times(2));
         self.budget.is_late_works_turn ^= true;
         let next = if self.budget.is_late_works_turn { late_work.or(oldest) } else { oldest.or(late_work) };
+        let has_room = |rank| self.lowest_rank_with_room().is_some_and(|lowest| lowest <= rank);
+        let next = next.filter(|&(_, seat)| has_room(self.backlog[seat].place.rank()));
         let weight = next.map_or(1, |(_, seat)| self.budget.sizes.weight(self.backlog[seat].place.rank()));
         self.budget.out_of_turn -= weight as f64;
         next.into_iter().for_each(|(_, seat)| self.begin(seat));
     }
 
-    /// Only half the room for traces may be walking.
-    fn has_room_to_begin(&self) -> bool {
-        self.shared.stats.held_bytes < self.memory()
-            && self.table.walking() < self.most_traces().div_ceil(2)
-            && self.table.len() < self.most_traces()
+    /// The lowest rank for which there is room. Half the room for traces may be walking, and related traces may fill half of
+    /// that. A trace that has begun never gives up its place, so errors may walk in a further quarter.
+    fn lowest_rank_with_room(&self) -> Option<Rank> {
+        let (most, table) = (self.most_traces(), &self.table);
+        if self.shared.stats.held_bytes >= self.memory() || table.len() >= most {
+            None
+        } else if table.walking() >= most.div_ceil(2) {
+            (table.urgent() < most / 4).then_some(Rank::Error)
+        } else {
+            Some(if table.walking() < most.div_ceil(4) { Rank::Related } else { Rank::Slow })
+        }
     }
 
     /// Errors may go to twice each bound. Otherwise slow traces that had begun would keep them waiting
@@ -216,7 +226,7 @@ impl Turn<'_> {
         .max(self.quota.committing * self.budget.usual_bytes / self.memory())
         .max(self.quota.yields_to_seals.into())
         .max((self.table.dirty() / DECISIONS_PER_TURN) as u64);
-        [Rank::Related, Rank::Error].get(bounds_filled as usize).copied().filter(|_| self.has_room_to_begin())
+        Some(self.lowest_rank_with_room()?.max(*[Rank::Related, Rank::Error].get(bounds_filled as usize)?))
     }
 
     fn begin(&mut self, seat: Seat) {

@@ -3,7 +3,7 @@
 use backtrail_model::Ticket;
 
 use super::Turn;
-use crate::time::HORIZON;
+use crate::time::{HORIZON, NEVER};
 use crate::trace::{CHUNK_BYTES, Charge, Collection, Next};
 
 /// Keeps a tick to a few milliseconds, so that walks go on, and so that a busy core does not take itself for stalled.
@@ -16,11 +16,16 @@ impl Turn<'_> {
 
     /// Large traces share half the limit, so neither they nor the others can be starved.
     pub(super) fn grant_in_line(&mut self) {
-        let most = self.quota.bulk_bytes;
+        let (most, mut held_back) = (self.quota.bulk_bytes, Vec::new());
         while self.budget.bulk_bytes < most - most / 8
             && let Some(ticket) = self.budget.line.pop_front()
         {
             let Some(collection) = self.table.live(ticket) else { continue };
+            let precedence = self.budget.reservations.get(&ticket).map(|it| it.precedence);
+            if precedence > self.quota.last_wide {
+                held_back.push(ticket);
+                continue;
+            }
             collection.schedule.is_in_line = false;
             let room = (most - self.budget.bulk_bytes) / (1 + self.budget.line.len().min(7) as u64);
             let (granted, Charge { all, bulk }) =
@@ -28,6 +33,7 @@ impl Turn<'_> {
             self.recharge(ticket, Charge { all: all + granted, bulk: bulk + granted });
         }
         self.budget.was_blocked |= !self.budget.line.is_empty();
+        self.budget.line.extend(held_back);
     }
 
     pub(super) fn recharge(&mut self, ticket: Ticket, charge: Charge) {
@@ -63,7 +69,13 @@ impl Turn<'_> {
 
     pub(super) fn carry_out(&mut self, ticket: Ticket, next: Next) {
         let collection = self.table.live(ticket).expect("only a collection decides");
-        if collection.wants_grant(&self.shared.fleet) && !std::mem::replace(&mut collection.schedule.is_in_line, true) {
+        let wants_grant = collection.wants_grant(&self.shared.fleet);
+        let since =
+            self.budget.reservations.get(&ticket).map(|it| it.precedence.since).or(wants_grant.then_some(NEVER));
+        if let Some(needed) = since.and_then(|since| collection.reservation(since)) {
+            self.budget.reservations.insert(ticket, needed);
+        }
+        if wants_grant && !std::mem::replace(&mut collection.schedule.is_in_line, true) {
             self.budget.line.push_back(ticket);
         }
         let charge = collection.due_charge(&next, self.budget.usual_bytes, self.shared.common());

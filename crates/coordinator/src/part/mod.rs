@@ -14,7 +14,7 @@ mod settling;
 mod spares;
 mod table;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use backtrail_model::fetch::fetch;
@@ -28,7 +28,7 @@ pub(crate) use self::giants::Giant;
 use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
 use self::table::{FETCHED_AHEAD, Table};
-use crate::admission::{Holds, Offers, Ramp, Sizes};
+use crate::admission::{Holds, Offers, Ramp, Reservation, Sizes};
 use crate::fleet::{Fleet, Hit, Revisit};
 use crate::ids::HostIndex;
 use crate::intake::Share;
@@ -147,6 +147,8 @@ pub(crate) struct Budget {
     begun_by_last_period: u64,
     /// The large traces that wait for a grant.
     line: VecDeque<Ticket>,
+    /// Each lasts until its trace ends.
+    pub reservations: BTreeMap<Ticket, Reservation>,
     /// The part of `Stats::in_hand_bytes` that is bulk.
     bulk_bytes: u64,
     /// A moving mean of the traces' span bytes.
@@ -270,6 +272,7 @@ impl Part {
             turn.advance_due();
             turn.grant_in_line();
         }
+        budget.reservations.retain(|&ticket, _| table.has(ticket));
         (stats.traces, stats.backlog) = ((table.len() + backlog.len()) as u64, backlog.queued() as u64);
         stats.inherited = (backlog.len() - backlog.queued()) as u64;
         (stats.settling, stats.reopened) = (table.settling() as u64, table.reopened);

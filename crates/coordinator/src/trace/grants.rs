@@ -1,11 +1,15 @@
 //! What a trace counts for in the limit on work in hand, and how the streams of a large one get more of it.
 
+use std::cmp::Reverse;
+
 use backtrail_wire::link::{MAX_PIECE_BYTES, ToAgent};
 
 use super::collection::{Charge, Collection};
 use super::walk::Stream;
 use super::{Common, Next, Shared};
+use crate::admission::{Precedence, Reservation};
 use crate::fleet::Fleet;
+use crate::time::Instant;
 
 /// The record bytes that a host may send for the asking. Nearly every piece fits, and so takes one round trip.
 pub(super) const FIRST_ALLOWANCE: u64 = 2 * MAX_PIECE_BYTES as u64;
@@ -38,6 +42,17 @@ impl Collection {
             _ => usual_bytes.max(self.spool.buffered),
         };
         Charge { all: own + bulk, bulk }
+    }
+
+    /// The memory that a wide request needs for its facts. Those to come are taken to be as dense as those that have come.
+    pub(crate) fn reservation(&self, since: Instant) -> Option<Reservation> {
+        let (received, left) =
+            self.walk.iter().fold((0, 0), |sum, it| (sum.0 + it.received, it.left.saturating_add(sum.1)));
+        let facts = self.evidence.facts.len() + self.evidence.unread.len();
+        let all = facts as f64 * (1.0 + left as f64 / received.max(1) as f64);
+        let (has_more, rank) = (left > 0 && self.phase.is_collecting(), Reverse(self.triggers.rank()));
+        let precedence = Precedence { has_more, rank, since, ticket: self.attempt.ticket };
+        Reservation::for_facts(all as u64, precedence)
     }
 
     pub(crate) fn wants_grant(&self, fleet: &Fleet) -> bool {

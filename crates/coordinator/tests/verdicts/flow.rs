@@ -231,3 +231,52 @@ fn a_host_that_is_only_crowded_keeps_its_traces_wait_for_a_first_export() {
     rig.pair(Via::Direct);
     assert_eq!(rig.collect(0, 7_000), ["2 spans"]);
 }
+
+#[test]
+fn wide_requests_get_their_grants_one_by_one_if_their_facts_would_not_fit_together() {
+    let is_granted = |memory: u64| {
+        let mut rig = Rig::without_wait(8);
+        rig.replace_coordinator_with(Settings { memory, ..Settings::default() });
+        [1, 2].map(|host| {
+            rig.begin_trace((host as u128).into());
+            let entry = rig.begin(host, 0, "");
+            (0..100).for_each(|_| _ = rig.send_call(entry, host, Via::Timeout));
+            // A thousand times as many calls are still to come, whose facts take about 40 MB.
+            rig.hosts[host].left = 1_000 * rig.hosts[host].records.len() as u64;
+            rig.collect(host, 100);
+            rig.hosts[host].allowed > 0
+        })
+    };
+    assert_eq!(
+        [is_granted(2 << 30), is_granted(64 << 20), is_granted(8 << 20)],
+        [[true; 2], [true, false], [true, false]]
+    );
+}
+
+#[test]
+fn large_slow_traces_count_as_several_while_hosts_answer_late() {
+    let begun = |slow_spans: u64| {
+        let mut rig = Rig::without_wait(8);
+        rig.replace_coordinator_with(Settings { parts: 1, ..Settings::default() });
+        for number in 1_000..1_040u128 {
+            let (class, spans) = if number % 20 == 0 { (Class::Slow, slow_spans) } else { (Class::Error, 1) };
+            rig.begin_trace(number.into());
+            let visit = rig.begin(3, 0, "");
+            (0..spans).for_each(|span| rig.write_span(visit, 100 + span, 0));
+            rig.end(&[visit], 0);
+            rig.fire(3, class);
+            rig.run(100);
+        }
+        rig.hosts.iter_mut().for_each(|host| host.delay_ms = 400);
+        for number in 2_000..2_015u128 {
+            rig.begin_trace(number.into());
+            rig.visit(3, 0, "");
+            rig.collect(3, 200);
+        }
+        let before = rig.core.stats().begun;
+        crowd(&mut rig, Class::Slow);
+        rig.core.stats().begun - before
+    };
+    let (usual, large) = (begun(1), begun(500));
+    assert!(large >= 1 && 2 * large < usual, "{large} large traces begin at once, and {usual} usual ones");
+}

@@ -108,3 +108,14 @@ fn a_dead_hosts_held_trigger_that_is_refused_after_its_admission_is_reported() {
     let refused = Vec::from_iter(rig.refusals.iter().map(|it| (it.trace, it.class, it.host)));
     assert_eq!(refused, [(TRACE, Class::Error, HostId::of("host-1"))]);
 }
+
+#[test]
+fn traces_whose_host_never_answers_keep_no_higher_rank_from_beginning() {
+    for (kind, class) in [(backtrail_model::Trigger::RELATED, Class::Slow), (0, Class::Error)] {
+        let mut rig = finished_request(Settings { max_traces: 400, parts: 1, ..Settings::default() });
+        crate::flow::flood_of(&mut rig, Class::Slow, kind, 1..=300);
+        rig.fire(0, class);
+        rig.run(500);
+        assert_eq!(rig.verdicts(), ["2 spans"], "{class:?}");
+    }
+}
