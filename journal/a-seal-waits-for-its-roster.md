@@ -28,5 +28,5 @@ The seals wait after the window on commits, so admission sees an outage exactly 
 
 ## What is left
 
-A host that is listed after `as_of`, during a cut that began in the wait for a first export, is not in revision 1. Its work began after `as_of`, and a later revision has it.
+A host that is listed after `as_of`, during a cut that began in the wait for a first export, is not in revision 1. Its work began after `as_of`, and a later revision has it. The manual promises the work of that wait too, so this is a known issue, shown by `known_issue_a_seal_covers_a_host_that_was_listed_during_its_wait_in_a_cut`. The sixth option would end it.
 A host that only cut-off nodes know is still W1.

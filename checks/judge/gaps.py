@@ -17,8 +17,12 @@ NAMED_WAIT_SECONDS = 5.8
 # A seal has the time to wait for a new stock SDK if the request's last record is read within 0.8 s of the trigger. An
 # agent may take half of that to read it.
 RAN_ON_SECONDS = 0.4
+# A coordinator hears a host until it has been silent this long.
+STALL_SECONDS = 2.0
 # Silence begins with the first answer that a host had yet to send, a little before its fault.
 UNSENT_SECONDS = 0.2
+# These faults of a host leave no coordinator hearing it.
+MUTING = ("kill", "wipe", "pause", "cut", "mute")
 # The traces of a host that has been leaving for this long skip the wait for a first export.
 HURRY_SECONDS = 12.5
 
@@ -105,7 +109,8 @@ def _is_reason(facts: Facts, case: Case, body: Body, reason: str, host: str) -> 
         case "running":
             return _may_have_run_on(facts, case, _first_with_evidence_of(case, body), host)
         case "late":
-            return any(_is_reason(facts, case, body, broad, host) for broad in ("unreachable", "running"))
+            is_held_up = any(_is_reason(facts, case, body, broad, host) for broad in ("unreachable", "running"))
+            return is_held_up and not _was_long_mute(facts, body, host)
         case "unanswered":
             return any(case.request.visits[place].host == host for place in case.lacking(body))
     return False
@@ -122,10 +127,25 @@ def _was_silent(facts: Facts, who: str, begin: float, end: float) -> bool:
     return bool(facts.timeline.of(who, begin, end)) or facts.timeline.rerouted(who, end - COMMIT_SECONDS, end)
 
 
+def _was_long_mute(facts: Facts, body: Body, host: str) -> bool:
+    """It had sent nothing for longer than a stall by `as_of`, and the coordinators were well enough to notice that.
+
+    Such a host is not late, whatever befell them afterwards.
+    """
+    faults = (fault for fault in facts.timeline.of(host, body.as_of, body.as_of) if fault.kind in MUTING)
+    stalls = ((fault.begin, fault.begin + STALL_SECONDS) for fault in faults if body.stored_at <= fault.end)
+    return not facts.setup.overloads and any(
+        end < body.as_of and not facts.timeline.of("coordinator", begin, end) and not facts.timeline.slowed(begin, end)
+        for begin, end in stalls
+    )
+
+
 def _is_cause(facts: Facts, case: Case, body: Body, cause: str | None, host: str) -> bool:
     match cause:
-        case "unreachable" | "late":
+        case "unreachable":
             return _was_silent(facts, host, case.fired, body.stored_at)
+        case "late":
+            return _was_silent(facts, host, case.fired, body.stored_at) and not _was_long_mute(facts, body, host)
         case "joined":
             absences = facts.timeline.outside(host, _seeming_start(facts, case, body), body.stored_at)
             return any(absence.back <= body.stored_at for absence in absences)

@@ -100,6 +100,17 @@ class Doctored(Judged):
         self.shows(paused("unverified:unreachable"), "wrong reason")
         self.shows(paused("running"), "untrue gap: running")
 
+    def test_a_host_that_has_long_been_silent_is_not_late(self) -> None:
+        def is_untrue(reason: str, since: float, *faults: Fault) -> bool:
+            sample = Sample().add(Fault("host-2", "pause", since, 110), *faults).holding(SPANS[:4], ("host-2", reason))
+            return f"untrue gap: {reason.split(':')[0]}" in sample.change(Body, as_of=100.6).findings()
+
+        for reason in ("late", "unverified:late"):
+            self.assertTrue(is_untrue(reason, 80))
+            self.assertTrue(is_untrue(reason, 80, Fault("coordinator-0", "pause", 99, 100)))
+            self.assertFalse(is_untrue(reason, 80, Fault("coordinator-0", "pause", 80, 100)))
+        self.assertFalse(is_untrue("unverified:late", 100))
+
     def test_a_doubt_has_a_host_and_its_true_cause(self) -> None:
         stock = Export(UNFLAGGED, 2, [], 100.1, 100.1, 200)
         mishaps: dict[str, Callable[[Sample], Sample]] = {

@@ -332,6 +332,28 @@ fn a_seal_that_was_made_in_a_cut_is_not_stored_without_a_host_that_the_store_had
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE: only as_of")]
+fn known_issue_a_seal_covers_a_host_that_was_listed_during_its_wait_in_a_cut() {
+    let mut rig = Rig::on_defaults(4);
+    rig.real_fleet = Some(Default::default());
+    rig.replace_coordinator();
+    rig.run(20_000);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 1000);
+    rig.is_store_down = true;
+    let newcomer = add_host(&mut rig);
+    let info = rig.hosts[newcomer].info.clone();
+    sync_elsewhere(&mut rig, vec![info]);
+    rig.run(1000);
+    rig.visit(newcomer, entry, &trail);
+    rig.run(10_000);
+    rig.is_store_down = false;
+    run(&mut rig, 15);
+    assert_eq!(rig.verdicts().last().unwrap(), "2 spans, host-4 unverified");
+    assert_ne!(rig.verdicts()[0], "2 spans", "KNOWN ISSUE: only as_of is confirmed against the roster");
+}
+
+#[test]
 fn a_seal_that_was_made_in_an_outage_is_stored_as_it_is_if_hosts_joined_only_after_it() {
     let mut rig = fleet();
     rig.is_store_down = true;

@@ -95,8 +95,7 @@ impl Case<'_> {
     /// Whether the visit's records or its host's answer can have missed a seal: it ran on, or a fault held them up.
     /// A host that was long dead by then is not late, whatever its visit did.
     fn may_be_late(&self, place: usize, cut_ms: u32) -> bool {
-        let harm = self.harm(place);
-        if harm.is_gone() && harm.silent_from_ms.saturating_add(SILENCE_MS) < cut_ms {
+        if self.was_long_dead(self.process(place).host, cut_ms) {
             return false;
         }
         let pressed_ms = &self.circumstances.pressed_ms;
@@ -104,6 +103,11 @@ impl Case<'_> {
         self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms)
             || was_pressed
             || self.befell(Some(self.process(place).host), "unreachable")
+    }
+
+    fn was_long_dead(&self, host: u32, cut_ms: u32) -> bool {
+        let harm = self.circumstances.harm(host);
+        harm.is_gone() && harm.silent_from_ms.saturating_add(SILENCE_MS) < cut_ms
     }
 
     /// No revision need know of a host that has not joined. Its spans are still owed once it has.
@@ -169,6 +173,11 @@ impl Case<'_> {
         match (gap.reason.as_str(), gap.cause.as_deref()) {
             ("unverified", Some(cause)) if host.is_none() && gap.hosts().count() <= MOST_HOSTS_LISTED => {
                 self.is_doubt_of_the_fleet(revision, gap, cause)
+            }
+            ("unverified", Some("late"))
+                if gap.hosts().filter_map(host_number).any(|host| self.was_long_dead(host, cut_ms)) =>
+            {
+                false
             }
             ("unverified", Some(cause)) => {
                 let cause = if cause == "late" { "unreachable" } else { cause };

@@ -24,8 +24,7 @@ const KILLED: Scenario = Scenario {
     ..HOST
 };
 const NODE: Scenario = Scenario { seconds: 20.0, ..STORM };
-/// A coordinator that is congested meanwhile cannot tell that the silence is the host's.
-const SILENCE: &[super::Expect] = &[Gap(&["unreachable", "late"]), LaterRevisions];
+const SILENCE: &[super::Expect] = &[Gap(&["unreachable"]), LaterRevisions];
 
 pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "host-killed", about: "A host dies with its application, and stays dead", ..KILLED },

@@ -60,6 +60,7 @@ impl Case<'_> {
             GapReason::Evicted => served(&|visit| self.has_lost_records(visit)) || is_suspect(Doubt::Evicted),
             GapReason::Unreachable => (served(&|_| true) || self.is_pointed_at(host)) && self.was_waited_for(host),
             GapReason::Running => served(&|visit| self.may_be_running(visit)),
+            GapReason::Late if self.was_long_mute(host) => false,
             GapReason::Late => {
                 served(&|visit| self.may_be_running(visit))
                     || (served(&|_| true) || self.is_pointed_at(host)) && self.was_held_up(host)
@@ -201,7 +202,9 @@ impl Case<'_> {
         match doubt {
             Doubt::Unreachable => history.was_cut_from(*sealer, *as_of, *sealed),
             Doubt::Late => {
-                self.is_in_doubt(host, Doubt::Unreachable) || self.truth.coordinators[*sealer].touch(*as_of, *sealed)
+                let is_held_up = history.was_cut_from(*sealer, *as_of, *sealed)
+                    || self.truth.coordinators[*sealer].touch(*as_of, *sealed);
+                is_held_up && !self.was_long_mute(host)
             }
             Doubt::Joined => false,
             Doubt::Crashed => {
@@ -278,11 +281,22 @@ impl Case<'_> {
         has_left || if had_time { is_lasting } else { self.is_in_doubt(host, Doubt::Unreachable) }
     }
 
-    /// Whether a fault of the host, of the tier or of a link between them held up a seal that had no more time.
+    /// Whether a fault of the host, of the sealer or of the link between them held up a seal that had no more time.
     fn was_held_up(&self, host: usize) -> bool {
-        let (truth, flagged, sealed) = (self.truth, self.trace.flagged, self.revision().sealed);
-        (truth.hosts[host].was_troubled(flagged, sealed) || truth.was_tier_troubled(flagged, sealed))
-            && sealed >= flagged + TIME_TO_WAIT
+        let (truth, flagged, Revision { sealed, sealer, .. }) = (self.truth, self.trace.flagged, self.revision());
+        (truth.hosts[host].was_cut_from(*sealer, flagged, *sealed)
+            || truth.coordinators[*sealer].touch(flagged, *sealed))
+            && *sealed >= flagged + TIME_TO_WAIT
+    }
+
+    /// Whether the host had sent nothing for longer than a stall when the seal's search ended, and the sealer was well
+    /// during that stall. Such a host is not late, whatever befell the sealer afterwards.
+    fn was_long_mute(&self, host: usize) -> bool {
+        let Revision { as_of, sealed, sealer, .. } = self.revision();
+        let since = self.truth.hosts[host].mute.start_around(*sealed).filter(|since| since + STALL < *as_of);
+        // A coordinator that hears no host at all cannot tell that the trouble is theirs.
+        let hears_another = |since| self.truth.hosts.iter().any(|other| !other.was_cut_from(*sealer, since, *sealed));
+        since.is_some_and(|since| !self.truth.coordinators[*sealer].touch(since, since + STALL) && hears_another(since))
     }
 
     /// Whether the last that the sealer could know of the visit is that it had not ended.

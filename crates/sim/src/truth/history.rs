@@ -17,6 +17,11 @@ impl Periods {
         self.last_end(from, to).is_some()
     }
 
+    /// The earliest start among the periods that contain the moment.
+    pub fn start_around(&self, at: Time) -> Option<Time> {
+        self.0.iter().filter(|&&(start, end)| (start..=end).contains(&at)).map(|&(start, _)| start).min()
+    }
+
     /// The latest end among the periods that overlap `from..=to`.
     pub fn last_end(&self, from: Time, to: Time) -> Option<Time> {
         self.0.iter().filter(|&&(start, end)| start <= to && end >= from).map(|&(_, end)| end).max()
@@ -27,6 +32,8 @@ impl Periods {
 pub struct HostHistory {
     /// Its agent was down, paused, cut off, slow or behind a bad link.
     pub troubled: Periods,
+    /// Its agent was down, paused or cut off, so that no coordinator could hear it at all.
+    pub mute: Periods,
     /// By coordinator: that one link was blocked or broken.
     pub links: Vec<Periods>,
     pub epoch: Epoch,

@@ -32,6 +32,9 @@ impl World<'_> {
         self.log(|| format!("{fault:?}"));
         let (Fault { host, coordinator, kind, .. }, now) = (fault, self.now);
         let end = (now + fault.lasts).min(NEVER);
+        if matches!(kind, KillAgent | LosePool | LoseHost | PauseAgent | CutOffHost) {
+            self.truth.hosts[host].mute.add(now, end);
+        }
         match kind {
             KillAgent
             | LosePool

@@ -47,3 +47,18 @@ fn a_trace_that_was_stored_for_one_hosts_silence_fires_again_for_anothers() {
     report(&mut rig, &ALL_LINKS, MIDDLE, heard_ms, &[4]);
     assert_eq!(named_soon(&mut rig), [(4, "host-12".into())].into());
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an agent")]
+fn known_issue_a_restarted_agent_fires_for_a_second_silent_host_of_a_stored_trace() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let heard_ms = lose_entry(&mut rig, &[visit(4, &[ENTRY]), visit(4, &[MIDDLE, ENTRY])]);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+    assert_eq!(fired_soon(&mut rig), [4]);
+    rig.store(4, Class::Error, None);
+    rig = rig.restart();
+    rig.wait(10_000);
+    let heard_ms = rig.now.ms - 4_000;
+    report(&mut rig, &ALL_LINKS, MIDDLE, heard_ms, &[4]);
+    assert_eq!(fired_soon(&mut rig), [4], "KNOWN ISSUE: an agent keeps only a stored trace's priority");
+}
