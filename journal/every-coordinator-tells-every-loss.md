@@ -12,7 +12,7 @@
 
 ## Two histories with the same records
 
-An agent says that it stops, and the coordinators restart. Either the agent stayed down, or it ran again unheard and its machine died. Its application makes the same calls in both. So a new coordinator reports that pool too, but only for the calls after the stop. That stores a few needless `undecided` traces, for at most a minute after a stop. A coordinator that heard the stop and has stayed up is a witness against such a report.
+An agent says that it stops, and the coordinators restart. Either the agent stayed down, or it ran again unheard and its machine died. Its application makes the same calls in both. So a new coordinator reports that pool too, but only for the calls after the stop. I guessed that this would store a few needless traces. A tester showed that it stored every request of an application that served on, for 17 minutes. So the report now says that the agent had stopped, and any later call ends it. An application that is idle just then still has up to a minute of healthy requests stored, once. A coordinator that heard the stop and has stayed up is a witness against such a report.
 
 ## What it costs
 

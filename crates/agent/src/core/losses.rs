@@ -88,6 +88,11 @@ impl Loss {
         !self.is_blind && self.heard_ms > ms + LAST_CALL_MS
     }
 
+    /// Whether no coordinator has had a checkpoint, and a call has come that may have been sent after their reports.
+    pub fn has_outlived_blind_report(&self) -> bool {
+        self.is_blind && self.is_late(self.last_call_ms())
+    }
+
     /// When the latest call came that the pool may have sent after it fell silent.
     pub fn last_call_ms(&self) -> u64 {
         self.stirred_ms.max(self.untimed.back().and_then(|it| it.sent_ms)).unwrap_or(0)
@@ -139,8 +144,8 @@ pub struct Losses {
     /// The confirmed losses, by the requests that they list and by what a trace's ID shows of its entry.
     listed: BTreeSet<(Fingerprint, PoolKey)>,
     by_epoch_tag: BTreeSet<(u32, PoolKey)>,
-    /// For a pool and a coordinator whose last word of it is that its agent stopped: when that coordinator last heard it.
-    pub stops: BTreeMap<(PoolKey, HostId), u64>,
+    /// For a pool and a coordinator whose last word of it is that its agent stopped: when it was last heard, and when that was told.
+    pub stops: BTreeMap<(PoolKey, HostId), (u64, u64)>,
     /// The traces that have been stranded here, each with the hosts at which it was and the latest time of that.
     stranded: BTreeMap<TraceId, (BTreeSet<Text>, u64)>,
     /// When they next need a look.
@@ -212,10 +217,10 @@ impl Losses {
         }
     }
 
-    pub fn note_found(&mut self, entry: &FoundEntry, at_ms: u64, reporter: HostId) {
+    pub fn note_found(&mut self, entry: &FoundEntry, at_ms: u64, reporter: HostId, now_ms: u64) {
         let (pool, heard_ms) = (entry.crumb.into(), at_ms.saturating_sub(entry.silent_ms.into()));
         match entry.has_stopped {
-            true => self.stops.insert((pool, reporter), heard_ms),
+            true => self.stops.insert((pool, reporter), (heard_ms, now_ms)),
             false => self.stops.remove(&(pool, reporter)),
         };
         self.by_pool.get_mut(&pool).into_iter().for_each(|loss| loss.found_ms = loss.found_ms.max(heard_ms));
@@ -251,7 +256,7 @@ impl Losses {
         let ends_ms = |loss: &Loss| (loss.heard_ms + REMEMBERED_MS).max(loss.reported_ms + REDIAL_MS + SETTLED_MS);
         let old = self.by_pool.iter().filter(|(_, loss)| ends_ms(loss) <= now_ms);
         Vec::from_iter(old.map(|(&pool, _)| pool)).into_iter().for_each(|pool| self.forget(pool));
-        self.stops.retain(|_, heard_ms| now_ms < *heard_ms + REMEMBERED_MS);
+        self.stops.retain(|_, (_, told_ms)| now_ms < *told_ms + REMEMBERED_MS);
         self.stranded.retain(|_, (_, at_ms)| now_ms < *at_ms + REMEMBERED_MS);
         while self.listed.len() > MOST_LISTED {
             let lists = self.by_pool.iter_mut().filter(|(_, loss)| loss.due_ms.is_none() && !loss.open.is_empty());

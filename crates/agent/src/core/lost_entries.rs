@@ -32,7 +32,7 @@ impl Agent {
         for entry in entries.iter().filter(may_have_called) {
             self.losses.report(entry, at_ms.min(now_ms), reporter, may_be_restarting(entry), now_ms);
         }
-        found.iter().for_each(|entry| self.losses.note_found(entry, at_ms.min(now_ms), reporter));
+        found.iter().for_each(|entry| self.losses.note_found(entry, at_ms.min(now_ms), reporter, now_ms));
         self.losses.review_by(now_ms + GATHERING_MS);
     }
 
@@ -76,7 +76,12 @@ impl Agent {
         for (&pool, loss) in &mut self.losses.by_pool {
             let would_retract =
                 |link: &Link| link.up && link.up_since_ms <= loss.reported_ms && loss.reporters.contains(&link.id);
-            if loss.last_call_ms() > loss.heard_ms + UNVOUCHED_MS && !self.links.iter().any(would_retract) {
+            let is_unvouched =
+                loss.last_call_ms() > loss.heard_ms + UNVOUCHED_MS && !self.links.iter().any(would_retract);
+            // A stopped agent's pool is reported only in case its machine died unheard, which a later call rules out.
+            let serves_without_agent = loss.has_outlived_blind_report()
+                && loss.reporters.iter().any(|&reporter| self.losses.stops.contains_key(&(pool, reporter)));
+            if is_unvouched || serves_without_agent {
                 loss.found_ms = loss.found_ms.max(loss.last_call_ms());
             }
             if loss.due_ms.is_none_or(|due_ms| now_ms < due_ms) {
@@ -84,8 +89,9 @@ impl Agent {
             }
             // A coordinator may never have heard the lost agent if it linked after the loss, or last heard an earlier agent stop.
             let has_missed_it = |link: &Link| {
-                let stop_ms = self.losses.stops.get(&(pool, link.id));
-                link.up_since_ms >= loss.heard_ms || stop_ms.is_some_and(|&ms| loss.was_heard_after(ms))
+                // The coordinator may have restarted since an earlier link, and would then not take its word back.
+                let stop = self.losses.stops.get(&(pool, link.id)).filter(|(_, told_ms)| *told_ms >= link.up_since_ms);
+                link.up_since_ms >= loss.heard_ms || stop.is_some_and(|&(ms, _)| loss.was_heard_after(ms))
             };
             let is_silent_witness =
                 |link: &Link| link.is_live() && !has_missed_it(link) && !loss.reporters.contains(&link.id);

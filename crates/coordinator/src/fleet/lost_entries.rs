@@ -55,6 +55,8 @@ struct Tracked {
     is_lost: bool,
     /// Its agent has stopped on purpose, so its silence is no loss.
     has_stopped: bool,
+    /// It has never been heard here, and the store's last word is that its agent stopped.
+    follows_stop: bool,
 }
 
 impl Tracked {
@@ -80,6 +82,7 @@ struct Loss {
     name: Text,
     booted_at: Option<Instant>,
     standing: Standing,
+    follows_stop: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,7 +145,7 @@ impl EntryTracker {
                 tracked.open.insert(fingerprint, tracked.omitted_since);
             }
         }
-        (tracked.is_lost, tracked.has_stopped) = (false, false);
+        (tracked.is_lost, tracked.has_stopped, tracked.follows_stop) = (false, false, false);
         tracked.has_consumers |= has_consumers;
         tracked.name.clone_from(&host.info.name);
         tracked.booted_at = has_true_numbers.then(|| tracked.sent_at - millis(sent_at_ms));
@@ -173,7 +176,8 @@ impl EntryTracker {
                 if self.known.insert(crumb) && fleet.get(id).is_none_or(|host| host.linked_epoch != Some(epoch)) {
                     let name = entry.info.name.clone();
                     let blind = Tracked { received_at: now, sent_at: now, unlisted_since: NEVER, ..Tracked::default() };
-                    self.tracked.insert(crumb, Tracked { omitted_since, name, ..blind });
+                    let follows_stop = epoch == entry.info.epoch && !entry.means_to_stay && entry.status_sequence > 0;
+                    self.tracked.insert(crumb, Tracked { omitted_since, name, follows_stop, ..blind });
                 }
             }
             if entry.has_said_goodbye {
@@ -241,6 +245,7 @@ impl EntryTracker {
                 has_consumers: last.has_consumers,
                 name: last.name.clone(),
                 booted_at: last.booted_at,
+                follows_stop: last.follows_stop,
                 standing: if last.has_stopped { Standing::Stopped } else { Standing::Lost },
             });
         }
@@ -292,6 +297,15 @@ impl EntryTracker {
             silent_ms: age_ms(loss.heard_at),
             has_stopped: loss.standing == Standing::Stopped,
         });
-        LostEntries { at_ms: 0, entries: with(Standing::Lost).map(describe).collect(), found: found.collect() }
+        let stopped = with(Standing::Lost).filter(|loss| loss.follows_stop).map(|loss| FoundEntry {
+            crumb: loss.crumb,
+            silent_ms: age_ms(loss.omitted_since),
+            has_stopped: true,
+        });
+        LostEntries {
+            at_ms: 0,
+            entries: with(Standing::Lost).map(describe).collect(),
+            found: found.chain(stopped).collect(),
+        }
     }
 }

@@ -313,3 +313,15 @@ fn hosts_are_told_of_an_agent_that_stays_stopped_and_of_its_return() {
     let found = rig.hosts[1].lost_entries.iter().flat_map(|news| news.found.iter().map(|it| it.has_stopped));
     assert_eq!((Vec::from_iter(found), told(&rig, 1)), (vec![true, false], vec![]));
 }
+
+#[test]
+fn a_new_coordinator_says_that_a_pool_which_it_reports_had_stopped() {
+    for means_to_stay in [true, false] {
+        let mut rig = reported_fleet(means_to_stay);
+        rig.kill(0);
+        rig.replace_coordinator();
+        run_with(&mut rig, &[1, 2], 10_000);
+        assert_eq!(told(&rig, 1), [crumb(&rig, 0)]);
+        assert_eq!(rig.hosts[1].lost_entries[0].found.iter().any(|it| it.has_stopped), !means_to_stay);
+    }
+}

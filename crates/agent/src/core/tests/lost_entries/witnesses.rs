@@ -62,3 +62,46 @@ fn known_issue_a_restarted_agent_fires_for_a_second_silent_host_of_a_stored_trac
     report(&mut rig, &ALL_LINKS, MIDDLE, heard_ms, &[4]);
     assert_eq!(fired_soon(&mut rig), [4], "KNOWN ISSUE: an agent keeps only a stored trace's priority");
 }
+
+fn tell_of_stop(rig: &mut Rig, links: &[usize], silent_ms: u32) {
+    let found = [FoundEntry { crumb: crumb(ENTRY), silent_ms, has_stopped: true }].into();
+    let news = LostEntries { at_ms: rig.now.ms, entries: [].into(), found };
+    links.iter().for_each(|&link| rig.receive(link, ToAgent::LostEntries(news.clone())));
+}
+
+#[test]
+fn a_coordinator_that_has_linked_anew_since_it_told_of_a_stop_is_a_witness_again() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    tell_of_stop(&mut rig, &[1, 2], 0);
+    rig.wait(1_000);
+    rig.agent.links[1].up_since_ms = rig.now.ms;
+    let heard_ms = lose_entry(&mut rig, &[visit(4, &[ENTRY])]);
+    report(&mut rig, &[0], ENTRY, heard_ms, &[]);
+    assert_eq!(fired_soon(&mut rig), [0; 0]);
+}
+
+#[test]
+fn a_stopped_agents_pool_fires_nothing_once_it_has_called_after_the_report() {
+    for (serves_on, fired) in [(true, 0), (false, 4)] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        lose_entry(&mut rig, &[visit(4, &[ENTRY])]);
+        report_blind(&mut rig, &ALL_LINKS);
+        tell_of_stop(&mut rig, &ALL_LINKS, 40_000);
+        rig.wait(2_000);
+        let before = priorities(&mut rig)[0];
+        serves_on.then(|| rig.record(&[visit(5, &[ENTRY]), visit(6, &[ENTRY])]));
+        rig.wait(45_000);
+        assert_eq!(priorities(&mut rig)[0] - if serves_on { before } else { 0 }, fired);
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a stop")]
+fn known_issue_an_agent_that_stops_after_its_coordinators_and_returns_late_fires_nothing() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    lose_entry(&mut rig, &[]);
+    rig = rig.restart();
+    report_blind(&mut rig, &ALL_LINKS);
+    rig.wait(35_000);
+    assert_eq!(priorities(&mut rig), [0, 0], "KNOWN ISSUE: a stop that no coordinator heard passes for a death");
+}
