@@ -125,7 +125,7 @@ impl Context {
         answer.survey.voids = Some(voids);
         // This replica may have lost the lead meanwhile. Its successor's entries must not pass for positions that were used again.
         answer.survey.term = replica.log.log_id(answer.through).map_or(0, |id| id.leader_id.term).max(leader.term);
-        (answer.commits, answer.is_whole) = (stored_by(&commits)?, commits.len() < MOST_PACKS);
+        (answer.commits, answer.is_whole) = (stored_by(&replica, &commits)?, commits.len() < MOST_PACKS);
         answer.overturned = replica.refusals_of(answer.commits.iter().map(|(trace, _)| *trace).collect()).await?;
         Ok(answer)
     }
@@ -145,16 +145,22 @@ async fn count(replica: &Arc<Replica>, positions: Range<u64>) -> Result<Count, U
     let mut commits = replica.commits(positions.start - 1, most).await?;
     let end = commits.get(MOST_RECOUNTED - 1).map_or(u64::MAX, |last| last.position + 1).min(positions.end);
     commits.retain(|commit| commit.position < end);
-    Ok(Count { positions: positions.start..end, traces: by_class(stored_by(&commits)?.iter().map(|(_, by)| by.class)) })
+    Ok(Count {
+        positions: positions.start..end,
+        traces: by_class(stored_by(replica, &commits)?.iter().map(|(_, by)| by.class)),
+    })
 }
 
-/// The traces that these commits store, each with its trigger.
-fn stored_by(commits: &[Commit]) -> Result<Vec<(TraceId, StoredBy)>, Unavailable> {
-    let mut traces = Vec::new();
+/// The traces that these commits store, each with its trigger. A moved trace that was deleted has no prior, so its next seal
+/// passes for a first. That seal stores nothing, and the ledger then counts its trigger as merged.
+fn stored_by(replica: &Replica, commits: &[Commit]) -> Result<Vec<(TraceId, StoredBy)>, Unavailable> {
+    let (mut traces, marks, shelf) = (Vec::new(), replica.marks(), replica.last_shelf());
     for commit in commits.iter().filter(|commit| commit.decree.is_none()) {
         let Directory { entries, stored_by, .. } = directory(commit)?;
         let counted = |&place: &u32| Some((entries.get(place as usize)?.trace, (*stored_by.get(place as usize)?)?));
-        traces.extend(commit.sealed.iter().filter_map(counted));
+        let is_new =
+            |&(trace, _): &(TraceId, _)| !(marks.is_deleted(trace) && shelf.holds_before(trace, commit.position));
+        traces.extend(commit.sealed.iter().filter_map(counted).filter(is_new));
     }
     Ok(traces)
 }

@@ -154,7 +154,7 @@ impl Replica {
     }
 
     /// It may be behind the last move.
-    pub(super) fn last_shelf(&self) -> Arc<Shelf> {
+    pub fn last_shelf(&self) -> Arc<Shelf> {
         self.shelving.shelf.borrow().clone()
     }
 

@@ -84,3 +84,9 @@ async fn known_issue_a_restored_store_never_shows_a_deleted_trace() {
     rig.cluster.restore(&[backup]).await;
     assert!(rig.cluster.read(0, trace, "1").await.is_err(), "KNOWN ISSUE: it shows until the bucket is read");
 }
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: it counts twice")]
+async fn known_issue_a_trace_that_is_deleted_before_its_move_and_triggered_after_it_counts_as_stored_once() {
+    assert_eq!(Rig::start(1, 1).await.count_with_a_deleted_trace_twice(false).await, 2, "KNOWN ISSUE: it counts twice");
+}

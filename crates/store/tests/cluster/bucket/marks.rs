@@ -171,6 +171,33 @@ async fn a_deleted_trace_is_hidden_at_once_and_then_leaves_the_disks_and_the_buc
     until("nothing is overdue", async || rig.cluster.total("bucket_overdue_seconds").await == 0).await;
 }
 
+impl Rig {
+    /// The ledger's count of stored traces after a deleted trace has been sealed again, and one more has been stored.
+    pub(super) async fn count_with_a_deleted_trace_twice(&mut self, is_deleted_in_bucket: bool) -> u64 {
+        let stored =
+            async |rig: &Rig, class: &str| rig.cluster.answer(0, "/api/v1/ledger").await.1[class]["stored"].as_u64();
+        self.writer.is_counted = true;
+        let trace = self.store(2).await[0];
+        until("both are counted", async || stored(self, "error").await == Some(2)).await;
+        if !is_deleted_in_bucket {
+            self.ask("DELETE", trace, "").await;
+        }
+        self.move_all(1 + usize::from(is_deleted_in_bucket)).await;
+        self.ask("DELETE", trace, "").await;
+        let (again, mut last) = (Seal { trace, ..self.seal(Class::Error) }, self.seal(Class::Slow));
+        last.stored_by.iter_mut().for_each(|by| by.class = Class::Slow);
+        self.commit(again).await;
+        self.commit(last).await;
+        until("the last is counted", async || stored(self, "slow").await == Some(1)).await;
+        stored(self, "error").await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_moved_trace_that_is_deleted_and_triggered_again_counts_as_stored_once() {
+    assert_eq!(Rig::start(1, 1).await.count_with_a_deleted_trace_twice(true).await, 2);
+}
+
 #[tokio::test]
 async fn a_trace_that_is_deleted_during_its_upload_is_erased_too() {
     let mut rig = Rig::start(1, 1).await;
