@@ -21,6 +21,13 @@ So a restore leaves the log and its moved range as they are. The record serves o
 
 That left the backup to be whole by itself, which is why it now [ends with its shard's last move](bugs/a-move-during-a-backup-lost-traces.md). An [abandon](bugs/an-abandon-forgot-the-bucket.md) does go on from the record, since there the record is the later state of the same history.
 
+## What a tester found in the first version
+
+- The repair went by the one record with the highest term. After the restore of an older backup that record is of a fork, so the newest backup was refused, or lost its kept traces. The repair now asks every record since the backup's cluster.
+- With `--despite-damage`, any error gave the whole repair up, also one lost guide. Now only a bucket that cannot be reached at all does.
+- A shard whose manifest was lost never moved again, where 0.8.0 had recovered after one retention. The leader now replaces such a manifest at that time, unless a kept trace is found nowhere else.
+- The traces of a part that the repair dropped for damage read `expired`, since the index still had their keys. The move now notes that loss, and they read `maybe_lost`.
+
 ## What the model found
 
 `crates/archive/tests/lifetime.rs` runs one shard through revisions, keeps, moves, expiry, sweeps, a missing guide and a backup. In every state it tries both restores and an abandon. Leaving out any of its eight rules gives a loss within eight steps, and 0.8.0 had only one of them.

@@ -45,6 +45,20 @@ fn a_host_that_is_back_is_heard_while_another_stays_away() {
 }
 
 #[test]
+fn a_revisit_that_waits_for_the_bucket_holds_no_place_and_is_made_once_that_is_back() {
+    let mut rig = crate::chain(Via::Direct);
+    rig.kill(3);
+    assert_eq!(rig.collect(0, 7100), ["3 spans, host-3 unreachable"]);
+    rig.shard.waits_for_bucket = true;
+    rig.start(3);
+    let holds_none = (0..100).filter(|_| (rig.run(100), rig.core.stats().traces).1 == 0).count();
+    assert!(holds_none > 50 && rig.verdicts().len() == 1, "{holds_none}: {:?}", rig.verdicts());
+    rig.shard.waits_for_bucket = false;
+    rig.run(10_000);
+    assert_eq!(rig.verdicts()[1..], ["4 spans"]);
+}
+
+#[test]
 fn a_host_that_is_back_after_it_has_expired_is_collected() {
     let mut rig = crate::chain(Via::Direct);
     rig.kill(3);

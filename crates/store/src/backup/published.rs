@@ -65,15 +65,15 @@ impl Published {
         Ok(all.into_iter().filter(|it| it.whole.is_none()).max_by_key(|it| it.base.last))
     }
 
-    /// The shard's newest record in this cluster, or in any that was restored from it or from such a one.
-    pub async fn last_since(bucket: &Bucket, cluster: ClusterId, shard: Group) -> Result<Option<Self>, Error> {
+    /// The shard's record in this cluster, and then in each that was restored from it or from such a one.
+    pub async fn all_since(bucket: &Bucket, cluster: ClusterId, shard: Group) -> Result<Vec<Self>, Error> {
         let others = Vec::from_iter(whole_clusters(bucket, |_| true).await?.into_iter().map(|(it, _)| it.cluster));
-        let (mut unread, mut last) = (vec![cluster], None::<Self>);
+        let (mut unread, mut all) = (vec![cluster], Vec::new());
         while let Some(cluster) = unread.pop() {
             unread.extend(others.iter().filter(|other| other.replaces(cluster)));
-            last = last.into_iter().chain(Self::read(bucket, cluster, shard).await?).max_by_key(|it| it.base.last);
+            all.extend(Self::read(bucket, cluster, shard).await?);
         }
-        Ok(last)
+        Ok(all)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Checking a backup's last move against the bucket, which has gone on since. `crates/archive/tests/lifetime.rs` checks this.
 //!
-//! An object's absence shows nothing by itself. It is no damage only if the shard's latest [record](super::published) shows that a leader
+//! An object's absence shows nothing by itself. It is no damage only if one of the shard's [records](super::published) shows that a leader
 //! has given the object up. A trace outlives such a part in another one if it is kept or its class has risen, and the restore copies it back.
 
 use std::ops::RangeInclusive;
@@ -41,11 +41,15 @@ pub struct Repaired {
     pub missing: usize,
 }
 
-/// What the shard's latest record has.
-#[derive(Default)]
-struct Latest {
+/// What one of the shard's records has. A restore of an older backup forks the history, so no one record stands for the others.
+struct Record {
     manifest: Manifest,
     kept: Wanted,
+}
+
+fn is_given_up(part: &Listing, records: &[Record]) -> bool {
+    let lacks = |it: &Manifest| it.parts_made >= part.number && it.parts.iter().all(|it| it.data != part.data);
+    records.iter().any(|record| lacks(&record.manifest))
 }
 
 fn overlap(one: &RangeInclusive<u64>, other: &RangeInclusive<u64>) -> bool {
@@ -55,37 +59,51 @@ fn overlap(one: &RangeInclusive<u64>, other: &RangeInclusive<u64>) -> bool {
 impl Repair {
     pub async fn run(&self, context: &Context) -> anyhow::Result<Repaired> {
         let advice = "or give --despite-damage to restore the rest";
-        let mut missing = Vec::new();
-        let repaired = match self.repaired(context, &mut missing).await {
-            Err(_) if self.despite_damage => return Ok(Repaired { moved: None, missing: missing.len().max(1) }),
-            repaired => repaired.with_context(|| format!("let the nodes read the backup's bucket, {advice}"))?,
+        let reaching = async {
+            let NodeBucket { bucket, threads, .. } = context.bucket.as_ref().context("the node has no --bucket")?;
+            let folder =
+                Folder { bucket: bucket.clone(), path: context.data_dir.join("bucket").join(self.shard.to_string()) };
+            anyhow::Ok((self.records(&folder).await?, folder, threads))
         };
+        let (records, folder, threads) = match reaching.await {
+            // The backup's move stays in force, so its traces are back if the bucket is.
+            Err(_) if self.despite_damage => return Ok(Repaired { moved: None, missing: 1 }),
+            reached => reached.with_context(|| format!("let the nodes read the backup's bucket, {advice}"))?,
+        };
+        let mut missing = Vec::new();
+        let moved = self.repaired((&folder, threads), &records, &mut missing).await?;
         if let Some(first) = missing.first() {
             ensure!(self.despite_damage, "the bucket lacks the object {first}: put it back, {advice}");
         }
-        Ok(Repaired { moved: repaired, missing: missing.len() })
+        Ok(Repaired { moved, missing: missing.len() })
     }
 
-    async fn repaired(&self, context: &Context, missing: &mut Vec<Name>) -> anyhow::Result<Option<Moved>> {
-        let NodeBucket { bucket, threads, .. } = context.bucket.as_ref().context("the node has no --bucket")?;
-        let folder =
-            &Folder { bucket: bucket.clone(), path: context.data_dir.join("bucket").join(self.shard.to_string()) };
-        let (latest, name) = (self.latest(folder).await?, self.moved.manifest);
+    async fn repaired(
+        &self,
+        (folder, threads): (&Folder, &Handle),
+        records: &[Record],
+        missing: &mut Vec<Name>,
+    ) -> anyhow::Result<Option<Moved>> {
+        let name = self.moved.manifest;
         let former: Option<Manifest> = read(folder, name).await?;
         let (mut manifest, gone) = match former.clone() {
-            Some(manifest) => without_missing(folder, manifest, &latest.manifest, missing).await?,
-            None => (self.in_place_of_manifest(folder, &latest, missing).await?, vec![0..=name.uploaded_by_us()]),
+            Some(manifest) => without_missing(folder, manifest, records, missing).await?,
+            None => (self.in_place_of_manifest(folder, records, missing).await?, vec![0..=name.uploaded_by_us()]),
         };
-        // Without the manifest, every old trace would pass for one that the backup lacks.
-        let wanted = former.is_none().then_some(&latest.kept);
         let may_have_survivor = |part: &&Listing| {
             let is_listed = former.iter().flat_map(|it| &it.parts).any(|own| own.data == part.data);
             part.class.is_some() && gone.iter().any(|dates| overlap(dates, &part.stored_unix_us)) && !is_listed
         };
-        for part in Vec::from_iter(latest.manifest.parts.iter().filter(may_have_survivor)) {
-            match self.rescue(threads, folder, (part, wanted), &mut manifest).await? {
-                Err(Error::Missing(name) | Error::Damaged(name)) => missing.push(name),
-                rescued => rescued?,
+        for record in records {
+            // Without the manifest, every old trace would pass for one that the backup lacks.
+            let wanted = former.is_none().then_some(&record.kept);
+            for part in Vec::from_iter(record.manifest.parts.iter().filter(may_have_survivor)) {
+                match self.rescue(threads, folder, (part, wanted), &mut manifest).await? {
+                    Err(Error::Missing(name) | Error::Damaged(name)) => {
+                        missing.extend((!is_given_up(part, records)).then_some(name))
+                    }
+                    rescued => rescued?,
+                }
             }
         }
         if former.as_ref() == Some(&manifest) || !(missing.is_empty() || self.despite_damage) {
@@ -93,37 +111,55 @@ impl Repair {
         }
         manifest.owners.push(self.prefix.owner);
         let name = folder.put(self.prefix, encode(self.version, &manifest).into()).await?;
-        Ok(Some(Moved { manifest: name, reach: manifest.reach(), ..self.moved.clone() }))
+        let mut moved = Moved { manifest: name, reach: manifest.reach(), ..self.moved.clone() };
+        moved.refoundings.extend((!missing.is_empty()).then_some((Moved::LOST_PARTS, name.uploaded_by_us())));
+        Ok(Some(moved))
     }
 
-    async fn latest(&self, folder: &Folder) -> anyhow::Result<Latest> {
-        let record = Published::last_since(&folder.bucket, self.former, self.shard).await?;
-        let Some((Some((_, moved)), marks)) = record.map(|it| read_published(&it.base)).transpose()? else {
-            return Ok(Latest::default());
-        };
-        let manifest = read(folder, moved.manifest).await?.unwrap_or_default();
-        Ok(Latest { manifest, kept: marks.with(Mark::Kept).map(|(trace, _)| trace).collect() })
+    async fn records(&self, folder: &Folder) -> anyhow::Result<Vec<Record>> {
+        let mut records = Vec::new();
+        for published in Published::all_since(&folder.bucket, self.former, self.shard).await? {
+            let (Some((_, moved)), marks) = read_published(&published.base)? else { continue };
+            let kept = marks.with(Mark::Kept).map(|(trace, _)| trace).collect();
+            records.extend(read(folder, moved.manifest).await?.map(|manifest| Record { manifest, kept }));
+        }
+        Ok(records)
     }
 
-    /// A manifest with no part, and with the decrees that the backup's had and the latest still has. The backup's own has rightly been
-    /// swept if the latest has only kept traces from its time.
+    /// Whether the record has only kept traces from the time of the backup's manifest, which has then rightly been swept.
+    async fn shows_sweep(&self, folder: &Folder, Record { manifest, kept }: &Record) -> Result<bool, Error> {
+        let through = self.moved.through;
+        for part in manifest.parts.iter().filter(|part| part.class.is_some() && part.last_position <= through) {
+            let part = match folder.open(part.clone()).await {
+                // The rescue reports it.
+                Err(error) if error.is_loss() => continue,
+                part => part?,
+            };
+            if part.traces() > part.among(kept).len() + part.listing.omitted.len() {
+                return Ok(false);
+            }
+        }
+        Ok(manifest.through >= through)
+    }
+
+    /// A manifest with no part, and with the decrees that the backup's had and a record still has.
     async fn in_place_of_manifest(
         &self,
         folder: &Folder,
-        Latest { manifest: latest, kept }: &Latest,
+        records: &[Record],
         missing: &mut Vec<Name>,
     ) -> Result<Manifest, Error> {
-        let Moved { manifest: name, through, .. } = self.moved;
-        let mut is_swept = latest.through >= through;
-        for part in latest.parts.iter().filter(|part| part.class.is_some() && part.last_position <= through) {
-            is_swept = is_swept && {
-                let part = folder.open(part.clone()).await?;
-                part.traces() <= part.among(kept).len() + part.listing.omitted.len()
-            };
+        let (Moved { manifest: name, through, .. }, mut witness) = (self.moved.clone(), None);
+        for record in records {
+            if witness.is_none() && self.shows_sweep(folder, record).await? {
+                witness = Some(record);
+            }
         }
-        missing.extend((!is_swept).then_some(name));
-        let mut manifest = Manifest { through, owners: latest.owners.clone(), ..Manifest::default() };
-        for &decrees in latest.decrees.iter().filter(|decrees| decrees.unix_us <= name.uploaded_by_us()) {
+        missing.extend(witness.is_none().then_some(name));
+        let mut manifest = Manifest { through, ..Manifest::default() };
+        let Some(Record { manifest: later, .. }) = witness.or(records.first()) else { return Ok(manifest) };
+        manifest.owners.clone_from(&later.owners);
+        for &decrees in later.decrees.iter().filter(|decrees| decrees.unix_us <= name.uploaded_by_us()) {
             let entered: Option<Vec<Entered>> = read(folder, decrees.name).await?;
             missing.extend(entered.is_none().then_some(decrees.name));
             manifest.decrees.extend(entered.filter(|all| all.iter().all(|it| it.position <= through)).map(|_| decrees));
@@ -180,21 +216,21 @@ async fn read<T: serde::de::DeserializeOwned>(folder: &Folder, name: Name) -> Re
 async fn without_missing(
     folder: &Folder,
     mut manifest: Manifest,
-    latest: &Manifest,
+    records: &[Record],
     missing: &mut Vec<Name>,
 ) -> Result<(Manifest, Vec<RangeInclusive<u64>>), Error> {
     let (absent, mut gone) = (folder.bucket.missing(&manifest).await?, Vec::new());
     manifest.parts.retain(|part| {
         let Some(name) = [part.guide, part.data].into_iter().find(|name| absent.contains(name)) else { return true };
-        let is_given_up = latest.parts_made >= part.number && latest.parts.iter().all(|it| it.data != part.data);
+        let is_given_up = is_given_up(part, records);
         missing.extend((!is_given_up).then_some(name));
         let stays = !is_given_up && name == part.data;
         gone.extend((!stays).then(|| part.stored_unix_us.clone()));
         stays
     });
-    let is_later = latest.through >= manifest.through;
+    let later = Vec::from_iter(records.iter().map(|it| &it.manifest).filter(|it| it.through >= manifest.through));
     for decrees in manifest.decrees.extract_if(.., |decrees| absent.contains(&decrees.name)) {
-        missing.extend((!is_later || latest.decrees.contains(&decrees)).then_some(decrees.name));
+        missing.extend(later.iter().all(|it| it.decrees.contains(&decrees)).then_some(decrees.name));
     }
     Ok((manifest, gone))
 }

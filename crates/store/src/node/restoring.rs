@@ -95,7 +95,7 @@ impl Context {
         let mut logs = BTreeMap::new();
         for (group, _) in (0..).zip(&layout.places).filter(|(_, nodes)| nodes.contains(&self.address)) {
             let (dir, lock) = (group_dir(&self.staging_dir(), group), self.lock.clone());
-            let limits = segment_limits(group < layout.shards(), retention);
+            let limits = segment_limits(self, group < layout.shards(), retention);
             let log = blocking(move || Log::open(&dir, limits, lock)).await?;
             // A folder that has votes and no owner is refused, so a crash while the logs are moved in mixes nothing.
             log.save_vote(Vote::new(layout.version, 0)).await?;

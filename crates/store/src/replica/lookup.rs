@@ -11,6 +11,7 @@ use backtrail_pack::Directory;
 use foldhash::HashMap;
 
 use super::Replica;
+use super::bucket::Moved;
 use crate::disk::index::{self, Index};
 use crate::shard::{self, Catalog, History, Horizon, Key};
 
@@ -121,6 +122,9 @@ impl Lookup<'_> {
         Ok(match history {
             // It lacks a chunk, which may have been lost with the start of a restored log.
             History::Expired if otherwise == Absence::MaybeLost && !self.has_expired_seal(trace)? => Some(otherwise),
+            History::Expired if self.marks.is_kept(trace) || self.refoundings.contains(&Moved::LOST_PARTS) => {
+                Some(Absence::MaybeLost)
+            }
             History::Expired if self.was_lost_in_move(trace)? => Some(Absence::MaybeLost),
             History::Expired => Some(Absence::Expired),
             History::Deleted(unix_us) => Some(Absence::Deleted(unix_us)),

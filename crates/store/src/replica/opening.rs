@@ -184,9 +184,7 @@ fn stands_for_pair(partner: &Testimony, pair: BTreeSet<u64>, committed: Option<L
 impl Replica {
     pub(super) fn open(context: Arc<Context>, group: Group) -> io::Result<Arc<Self>> {
         let is_shard = context.view.layout().is_some_and(|layout| group < layout.shards());
-        // A segment is closed within a sixth of the time after which its traces move.
-        let in_log = context.bucket.as_ref().map_or(Duration::MAX, |bucket| bucket.period() * 16);
-        let limits = segment_limits(is_shard, context.retention().min(in_log));
+        let limits = segment_limits(&context, is_shard, context.retention());
         let is_sole_member = context.view.layout().is_some_and(|layout| layout.is_sole_member(&context.address));
         let holder = Holder { node: context.id, is_sole_member };
         let log = Log::open_for(Some(holder), &context.group_dir(group), limits, context.lock.clone())?;
@@ -235,7 +233,9 @@ impl Replica {
     }
 }
 
-pub fn segment_limits(is_shard: bool, retention: Duration) -> Limits {
+pub fn segment_limits(context: &Context, is_shard: bool, retention: Duration) -> Limits {
+    // A segment is closed within a sixth of the time after which its traces move.
+    let retention = context.bucket.as_ref().map_or(retention, |bucket| retention.min(bucket.period() * 16));
     Limits {
         bytes: if is_shard { SHARD_SEGMENT_BYTES } else { FLEET_SEGMENT_BYTES },
         age: (retention / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)),

@@ -68,6 +68,11 @@ pub struct Moved {
     pub refoundings: BTreeMap<u64, u64>,
 }
 
+impl Moved {
+    /// As a position among the refoundings, it says that a restore has dropped parts which had not expired.
+    pub const LOST_PARTS: u64 = 0;
+}
+
 /// The [`Moved`] entries that a replica has applied, by position: the last that its base covers, and all later ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Moves(BTreeMap<u64, Arc<Moved>>);

@@ -71,6 +71,7 @@ impl Replica {
         let _moving = self.shelving.moving.lock().await;
         let (leader, version) = (self.leadership()?, self.context.view.cluster_version());
         let Some(settings) = self.context.bucket.as_ref().filter(|_| version >= FIRST_VERSION) else { return Ok(()) };
+        self.replace_lost_manifest(folder, leader).await?;
         let (shelf, agreement, before) = (self.shelf(0).await?, self.agreement()?, self.last_move());
         self.release_moved(agreement).await.ok();
 
@@ -247,7 +248,7 @@ impl Replica {
     }
 
     /// Fails unless a majority of the voters find the object. A leader's bucket may be a folder that is lost with its disk.
-    async fn check_shared(&self, object: Name) -> Result<(), Unavailable> {
+    pub(super) async fn check_shared(&self, object: Name) -> Result<(), Unavailable> {
         let (context, membership, path) = (&self.context, self.log.membership_at(u64::MAX), object.to_string());
         let others = membership.nodes().filter(|(id, _)| **id != context.id).map(|(_, node)| node.addr.clone());
         let path = &path;

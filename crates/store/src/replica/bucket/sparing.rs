@@ -7,17 +7,20 @@
 //! | --- | --- |
 //! | has a kept trace | until that trace is released |
 //! | has a trace with a later seal in the log, which may raise its class | until that seal moves, or the longest retention ends |
-//! | is unread | while a kept trace is found nowhere else |
+//! | is unread, or so is its whole manifest | while a kept trace is found nowhere else |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use backtrail_api::Unavailable;
-use backtrail_archive::{Manifest, Mark, Shelf, Wanted};
+use backtrail_archive::{Folder, Manifest, Mark, Prefix, Shelf, Wanted, encode};
 use backtrail_model::{Category, TraceId};
+use bytes::Bytes;
 use openraft::LogIdOptionExt;
 
+use super::Moved;
 use super::survey::Survey;
+use crate::raft::{Leader, Note};
 use crate::replica::Replica;
 
 /// By their numbers, the parts that stay though they have expired, each with the traces that need it.
@@ -63,14 +66,41 @@ impl Replica {
                 traces.into_iter().for_each(|trace| _ = spared.entry(part.listing.number).or_default().insert(trace));
             }
         }
-        if !shelf.unread_parts.is_empty() {
-            let unmoved = Vec::from_iter(kept().filter(|&trace| !shelf.may_hold(trace)));
-            let histories = self.unmarked_histories(unmoved).await?;
-            if histories.into_iter().any(|history| history.revisions().is_empty()) {
-                spared.extend(shelf.unread_parts.iter().map(|part| (part.number, BTreeSet::new())));
-            }
+        if !shelf.unread_parts.is_empty() && self.lacks_kept_trace(shelf).await? {
+            spared.extend(shelf.unread_parts.iter().map(|part| (part.number, BTreeSet::new())));
         }
         Ok(Spared(spared))
+    }
+
+    /// Whether some kept trace is neither in the log nor in a part that can be read.
+    async fn lacks_kept_trace(self: &Arc<Self>, shelf: &Shelf) -> Result<bool, Unavailable> {
+        let marks = self.marks();
+        let unmoved = Vec::from_iter(marks.with(Mark::Kept).map(|(trace, _)| trace).filter(|&it| !shelf.may_hold(it)));
+        Ok(self.unmarked_histories(unmoved).await?.into_iter().any(|history| history.revisions().is_empty()))
+    }
+
+    /// Commits an empty manifest in place of a lost one, once the longest retention has passed and no kept trace can be in it.
+    pub(super) async fn replace_lost_manifest(
+        self: &Arc<Self>,
+        folder: &Folder,
+        leader: Leader,
+    ) -> Result<(), Unavailable> {
+        let (shelf, Some((_, moved))) = (self.shelf_or_unread(0).await?, self.last_move()) else { return Ok(()) };
+        let is_lost = shelf.unread_parts.is_empty() && shelf.unread.as_ref().is_some_and(|(_, why)| why.is_loss());
+        let has_expired = || moved.manifest.uploaded_by_us() < self.context.expiry_by_clock()(None);
+        if !is_lost || !has_expired() || self.lacks_kept_trace(&shelf).await? {
+            return Ok(());
+        }
+        let prefix = Prefix::at(self.owner()?, self.agreement()?.unix_us);
+        let empty = Manifest { through: moved.through, owners: vec![prefix.owner], ..Manifest::default() };
+        let manifest = folder.put(prefix, encode(self.context.view.cluster_version(), &empty).into()).await?;
+        self.check_shared(manifest).await?;
+        let _marking = self.shelving.marking.lock().await;
+        if !self.lacks_kept_trace(&shelf).await? {
+            let note = Note::Moved(Moved { manifest, reach: empty.reach(), ..Moved::clone(&moved) });
+            self.propose_as(leader, self.command_at(&note, Bytes::new(), 0)?).await?;
+        }
+        Ok(())
     }
 
     /// An unread part goes by the clock, since a restore by release 0.8.0 left parts listed that had rightly been swept.

@@ -45,13 +45,9 @@ async fn a_succession_finds_its_watches_however_long_no_coordinator_ran_and_a_sl
     assert_eq!(needs(before.clone()), [(traces[0], Awaits::Host, gone()), (traces[1], Awaits::Nothing, gone())]);
 
     rig.move_all(2).await;
-    // The leader has several rounds in which to release the log, and a restart then deletes it.
-    for _ in 0..2 {
-        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-        rig.cluster.stop(0).await;
-        rig.cluster.run(0);
-        rig.cluster.settle().await;
-    }
+    // A restart closes the segment. The leader then has the time to release it, and to delete it after its grace for reads.
+    rig.restart_all().await;
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     assert_eq!(rig.watched(slot.start..u64::MAX).await, before);
 
     // Coordinators run for longer than a succession reads back.

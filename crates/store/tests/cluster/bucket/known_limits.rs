@@ -90,3 +90,11 @@ async fn known_issue_a_restored_store_never_shows_a_deleted_trace() {
 async fn known_issue_a_trace_that_is_deleted_before_its_move_and_triggered_after_it_counts_as_stored_once() {
     assert_eq!(Rig::start(1, 1).await.count_with_a_deleted_trace_twice(false).await, 2, "KNOWN ISSUE: it counts twice");
 }
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: only a log's commits are counted")]
+async fn known_issue_the_ledger_counts_the_moved_traces_that_an_abandoned_shard_goes_on_with() {
+    let rig = super::resuming::abandon_beside_a_replica_that_is_behind(false).await;
+    let stored = rig.cluster.answer(2, "/api/v1/ledger").await.1["error"]["stored"].as_u64();
+    assert!(stored >= Some(5), "KNOWN ISSUE: only a log's commits are counted");
+}

@@ -38,8 +38,13 @@ async fn a_backup_has_the_traces_that_leave_the_log_before_it_has_copied_them() 
         crate::harness::Cluster::admin_at(stores, backtrail_store::admin::Action::Backup { folder: dir.clone() });
     let meanwhile = async {
         rig.cluster.until_a_call_is_held().await;
-        rig.move_all(3).await;
-        rig.until_off_the_disks().await;
+        // A later trace lies between those and their move, so the log's base will not have that move.
+        let segments = rig.cluster.logs(0, 0);
+        rig.objects.set(Fault::Absent);
+        rig.skip(2 * HOUR_S);
+        rig.leak(None).await;
+        rig.objects.set(Fault::None);
+        until("their log is deleted", async || !segments.iter().any(|segment| segment.exists())).await;
         rig.cluster.hold_calls_with(None);
     };
     tokio::join!(backup, meanwhile).0.unwrap();
@@ -93,10 +98,9 @@ async fn a_restore_refuses_a_backup_whose_part_is_lost_and_then_goes_on_without_
     let mut rig = Rig::start(1, 1).await;
     let lost = rig.store(1).await[0];
     rig.move_all(1).await;
-    let first = rig.objects.all().await;
     let other = rig.store(1).await[0];
+    let first = rig.objects.all().await;
     rig.move_all(1).await;
-    rig.until_off_the_disks().await;
     let backup = [rig.cluster.back_up().await];
     rig.cluster.empty(&[0]).await;
     for (path, _) in first {
@@ -110,12 +114,52 @@ async fn a_restore_refuses_a_backup_whose_part_is_lost_and_then_goes_on_without_
 }
 
 #[tokio::test]
+async fn the_newest_backup_restores_its_kept_traces_after_an_older_one_was_restored() {
+    let mut rig = Rig::start(1, 1).await;
+    rig.cluster.stores[0].config.retention = "error=7d,slow=30d".parse().ok();
+    rig.restart_all().await;
+    let (slow, older) = (rig.seal(Class::Slow), rig.cluster.dir.path().join("older"));
+    rig.commit(slow).await;
+    rig.move_all(1).await;
+    std::fs::rename(rig.cluster.back_up().await, &older).unwrap();
+    let ((_, secret), kept) = (rig.leak(None).await, rig.store(1).await[0]);
+    rig.move_all(2).await;
+    rig.keep(kept).await;
+    let newest = rig.cluster.back_up().await;
+    rig.skip(8 * DAY_S);
+    until("the part is swept", async || {
+        rig.skip(HOUR_S);
+        !rig.is_in_bucket(&secret).await
+    })
+    .await;
+    rig.restore_alone(&older).await;
+    let id = rig.cluster.id().await.replace('"', "");
+    for group in 0..2 {
+        until("it has published", async || rig.objects.record(&format!("latest/{id}/{group}")).await.is_some()).await;
+    }
+    rig.restore_alone(&newest).await;
+    rig.cluster.check(&[0], &rig.writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_restore_closes_its_segments_as_often_as_a_store_with_that_bucket() {
+    let mut rig = Rig::start(1, 1).await;
+    let (_, earlier) = rig.leak(None).await;
+    rig.skip(HOUR_S / 2);
+    let (_, later) = rig.leak(None).await;
+    let backup = rig.cluster.back_up().await;
+    rig.restore_alone(&backup).await;
+    let segments = Vec::from_iter(rig.cluster.logs(0, 0).into_iter().map(|segment| std::fs::read(segment).unwrap()));
+    assert!(!later.is_in(segments.iter().find(|segment| earlier.is_in(segment)).unwrap()));
+}
+
+#[tokio::test]
 async fn an_abandoned_shard_goes_on_from_the_buckets_record() {
     tokio::join!(abandon_beside_a_replica_that_is_behind(true), abandon_beside_a_replica_that_is_behind(false));
 }
 
 /// If that replica has an unmoved trace its log must stay, and otherwise the record replaces it.
-async fn abandon_beside_a_replica_that_is_behind(has_unmoved: bool) {
+pub(super) async fn abandon_beside_a_replica_that_is_behind(has_unmoved: bool) -> Rig {
     let mut rig = Rig::start(3, 1).await;
     rig.writer.is_counted = true;
     let mut moved = rig.store(2).await;
@@ -160,6 +204,7 @@ async fn abandon_beside_a_replica_that_is_behind(has_unmoved: bool) {
     rig.restart_all().await;
     rig.cluster.check(&[2], &rig.writer.stored).await;
     assert_eq!(rig.cluster.read(2, moved[0], "latest").await.unwrap().len(), 3);
+    rig
 }
 
 #[tokio::test]

@@ -115,3 +115,18 @@ async fn a_backlog_moves_in_parts_that_expire_with_their_own_traces() {
     rig.until_expired(old).await;
     assert_eq!(rig.found(0, "").await, [young]);
 }
+
+#[tokio::test]
+async fn a_shard_whose_manifest_is_lost_moves_again_once_all_of_that_has_expired() {
+    let mut rig = Rig::start(1, 1).await;
+    rig.store(1).await;
+    rig.move_all(1).await;
+    for (path, _) in rig.objects.all().await {
+        rig.objects.replace(&path, None).await;
+    }
+    rig.restart_without(&["bucket"]).await;
+    rig.skip(31 * DAY_S);
+    let young = rig.store(1).await;
+    rig.move_all(1).await;
+    assert_eq!(rig.found(0, "").await, young);
+}
