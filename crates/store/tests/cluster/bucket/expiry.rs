@@ -136,8 +136,12 @@ async fn a_trial_restore_deletes_none_of_the_live_clusters_objects() {
     let own = seal.trace;
     trial.writer().commit(seal).await;
     trial.set_clocks(2 * DAY_S + 2 * HOUR_S);
-    // The leader has several rounds in which to move it, and to sweep.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    // The trial sweeps this old object of its own. Each sweep follows a look for traces to move.
+    let (manifest, content) = live.objects.all().await.into_iter().find(|object| !objects.contains(object)).unwrap();
+    let old = format!("{}/any/1/{}", &manifest.as_ref()[..16], manifest.filename().unwrap());
+    live.objects.replace(&old.as_str().into(), Some(content)).await;
+    trial.set_clocks(2 * DAY_S + 3 * HOUR_S);
+    until("it has swept", async || live.objects.record(&old).await.is_none()).await;
     assert!(trial.read(0, own, "1").await.is_ok() && trial.total("moved_traces_total").await == 0);
 
     live.objects.check_only_new_owners_changed(&objects);

@@ -45,8 +45,8 @@ async fn a_succession_finds_its_watches_however_long_no_coordinator_ran_and_a_sl
     assert_eq!(needs(before.clone()), [(traces[0], Awaits::Host, gone()), (traces[1], Awaits::Nothing, gone())]);
 
     rig.move_all(2).await;
-    // A restart closes the segment. The leader then has the time to release it, and to delete it after its grace for reads.
-    rig.restart_all().await;
+    // A later date closes the segment. The leader then has the time to release it, and to delete it after its grace for reads.
+    rig.store(1).await;
     tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     assert_eq!(rig.watched(slot.start..u64::MAX).await, before);
 
@@ -55,6 +55,7 @@ async fn a_succession_finds_its_watches_however_long_no_coordinator_ran_and_a_sl
         rig.skip(2);
         rig.sync().await;
     }
+    rig.move_all(1).await;
     rig.until_off_the_disks().await;
     rig.objects.set(Fault::Absent);
     let request = StoreRequest::Watched { live: Vec::new(), during_unix_us: slot.clone() };
