@@ -4,7 +4,7 @@
 
 **Causes.** A coordinator gave a new host the store's rules, though other hosts had later ones. And it took spans from an agent that knows no rules.
 
-**Fix.** A new host goes on waiting while any linked host has later rules than the store, which ends when the rules are set again. This release refuses 0.7.0, as each refuses all but the one before it.
+**Fix.** A new host goes on waiting while any host of the fleet has shown later rules than the store, which ends when the rules are set again. The first fix counted only hosts with a link, and its tester ended the wait by restarting the one older agent. This release refuses 0.7.0, as each refuses all but the one before it.
 
 **What was rejected.** Hosts could hand their rules back, with no operator. But then any host could set the fleet's rules.
 

@@ -45,6 +45,10 @@ pub struct SpanIdentity {
     variant: u64,
 }
 
+fn has_mark(text: &[u8]) -> bool {
+    text.contains(&b'[') && text.windows(REDACTED.len()).any(|part| part == REDACTED.as_bytes())
+}
+
 fn mask_of(variant: u64) -> u64 {
     variant >> VALUE_BITS
 }
@@ -141,6 +145,8 @@ impl Identifier {
     fn add_value(&mut self, value: &[u8], path: u64, depth: u32) {
         match Fields::new(value).last() {
             Some((1, Value::Bytes(text))) if text == REDACTED.as_bytes() => self.mask_place(path),
+            // Copies may have different parts of a text replaced, so each such text is a mask of its own.
+            Some((1 | 7, Value::Bytes(text))) if has_mark(text) => self.mask_place(xxh3_64_with_seed(text, path)),
             Some((5, Value::Bytes(array))) if depth < MAX_DEPTH => {
                 mix(&mut self.values, 5, Value::Varint(repeated(array, 1).count() as u64));
                 repeated(array, 1).for_each(|element| self.add_value(element, path, depth + 1));

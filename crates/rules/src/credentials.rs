@@ -125,15 +125,22 @@ pub(crate) fn secrets_in_command(
     is_hidden_key: impl Fn(&[u8]) -> bool,
 ) -> Vec<Range<usize>> {
     let (mut secrets, mut start) = (secrets_in(text, &is_hidden_key), 0);
-    if *follows_flag && !text.starts_with(b"--") {
-        secrets.push(0..text.len());
-    }
+    let is_secret_name = |name: &[u8]| is_hidden_key(name) || PARAMETERS.end(name);
     for word in text.split(|&byte| byte == b' ') {
         let inner = secrets_in(word, &is_hidden_key).into_iter();
         secrets.extend(inner.map(|secret| start + secret.start..start + secret.end));
-        secrets.extend((*follows_flag && !word.starts_with(b"--")).then_some(start..start + word.len()));
-        *follows_flag =
-            word.starts_with(b"-") && !word.contains(&b'=') && (is_hidden_key(word) || PARAMETERS.end(word));
+        let name_len = memchr::memchr(b'=', word).filter(|&len| is_secret_name(&word[..len]));
+        let value =
+            name_len.map(|len| start + len + 1).or((*follows_flag && !word.starts_with(b"--")).then_some(start));
+        // A list's item is one argument, whatever spaces it has. In a line, a value with a space has quotes.
+        secrets.extend(value.map(|at| match text.get(at) {
+            _ if start == 0 => at..text.len(),
+            Some(&quote @ (b'"' | b'\'')) => {
+                at + 1..memchr::memchr(quote, &text[at + 1..]).map_or(text.len(), |len| at + 1 + len)
+            }
+            _ => at..start + word.len(),
+        }));
+        *follows_flag = word.starts_with(b"-") && !word.contains(&b'=') && is_secret_name(word);
         start += word.len() + 1;
     }
     secrets

@@ -1,6 +1,6 @@
 //! The hidden values of a trace's spans on one host, which another of its spans may repeat.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
@@ -15,7 +15,11 @@ const MOST_HASHES: usize = 1 << 16;
 
 /// Only hashes are kept: of each value, and of its first bytes, which rule out most places in a text at once.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct HiddenValues(HashSet<u64, FixedState>);
+pub(crate) struct HiddenValues {
+    hashes: HashSet<u64, FixedState>,
+    /// The values' lengths, so that a word which only begins like a value costs few hashes.
+    lengths: BTreeSet<usize>,
+}
 
 fn hash(bytes: &[u8], is_whole: bool) -> u64 {
     FixedState::default().hash_one((bytes, is_whole))
@@ -24,15 +28,16 @@ fn hash(bytes: &[u8], is_whole: bool) -> u64 {
 impl HiddenValues {
     pub fn insert(&mut self, value: &[u8]) {
         for plain in spellings(value) {
-            if plain.len() <= LONGEST && self.0.len() < MOST_HASHES {
-                self.0.extend([hash(&plain[..SHORTEST_REPEATED], false), hash(&plain, true)]);
+            if plain.len() <= LONGEST && self.hashes.len() < MOST_HASHES {
+                self.hashes.extend([hash(&plain[..SHORTEST_REPEATED], false), hash(&plain, true)]);
+                self.lengths.insert(plain.len());
             }
         }
     }
 
     /// False only if a text with this plain reading repeats no value.
     pub fn may_be_in(&self, plain: &[u8]) -> bool {
-        plain.windows(SHORTEST_REPEATED).any(|head| self.0.contains(&hash(head, false)))
+        plain.windows(SHORTEST_REPEATED).any(|head| self.hashes.contains(&hash(head, false)))
     }
 
     /// The parts of `text` that spell a value, as whole words or numbers. It is all of a text that takes too long to search.
@@ -51,13 +56,13 @@ impl HiddenValues {
     ) -> Option<Vec<&'a [u8]>> {
         let mut found = Vec::new();
         for (start, head) in reading.plain.windows(SHORTEST_REPEATED).enumerate() {
-            if !reading.is_boundary(text, start) || !self.0.contains(&hash(head, false)) {
+            if !reading.is_boundary(text, start) || !self.hashes.contains(&hash(head, false)) {
                 continue;
             }
-            for end in start + SHORTEST_REPEATED..=reading.plain.len().min(start + LONGEST) {
+            for end in self.lengths.range(..=reading.plain.len() - start).map(|len| start + len) {
                 if reading.is_boundary(text, end) {
                     *compared += end - start;
-                    let is_value = self.0.contains(&hash(&reading.plain[start..end], true));
+                    let is_value = self.hashes.contains(&hash(&reading.plain[start..end], true));
                     found.extend(is_value.then(|| &text[reading.place_of(start..end)]));
                 }
             }

@@ -11,7 +11,7 @@ use backtrail_model::proto::{Fields, Value, write_field};
 use crate::attribute::field;
 use crate::pattern::Pattern;
 use crate::redact::MOST_COMPARED;
-use crate::spelling::Spelt;
+use crate::spelling::{Sought, Spelt};
 
 /// A shorter value must stand alone in a name, since `ate` is in `GET /rates` by chance.
 pub const SHORTEST_INSIDE_A_WORD: usize = 6;
@@ -20,7 +20,7 @@ const METHODS: [&str; 9] = ["GET", "HEAD", "POST", "PUT", "DELETE", "CONNECT", "
 
 /// The hidden values of one span.
 pub struct Secrets<'a> {
-    values: Vec<Cow<'a, [u8]>>,
+    values: Vec<Sought<'a>>,
     /// A repeat that lies within it stays, since an alias there would show what the value is.
     route: Option<Cow<'a, [u8]>>,
     /// Without one, a repeat is left out, so that no name grows.
@@ -33,7 +33,7 @@ pub struct Secrets<'a> {
 
 impl<'a> Secrets<'a> {
     pub fn new(values: Vec<Cow<'a, [u8]>>, route: Option<Cow<'a, [u8]>>, key: Option<ClusterKey>) -> Self {
-        Self { values, route, key, compared: 0, allowed: None }
+        Self { values: values.into_iter().map(Sought::from).collect(), route, key, compared: 0, allowed: None }
     }
 
     pub fn allowing_only(self, allowed: Option<&'a [Pattern]>) -> Self {
@@ -110,24 +110,28 @@ fn owned(bytes: Cow<'_, [u8]>) -> Option<Vec<u8>> {
 /// `name` with `alias` in the place of each run of bytes that repeats one of `values`.
 fn without<'a>(
     name: &'a [u8],
-    values: &[Cow<'_, [u8]>],
+    values: &[Sought<'_>],
     route: Option<&[u8]>,
     alias: impl Fn(&[u8]) -> Vec<u8>,
 ) -> Cow<'a, [u8]> {
     if values.is_empty() {
         return name.into();
     }
-    replaced(name, repeats(name, values.iter().map(|value| &**value), route), alias).map_or(name.into(), Cow::Owned)
+    replaced(name, repeats(name, values.iter(), route), alias).map_or(name.into(), Cow::Owned)
 }
 
 /// The parts of `text` that repeat one of `values`, outside its `route`. They may overlap.
-pub fn repeats<'v>(text: &[u8], values: impl Iterator<Item = &'v [u8]>, route: Option<&[u8]>) -> Vec<Range<usize>> {
+pub fn repeats<'v>(
+    text: &[u8],
+    values: impl Iterator<Item = &'v Sought<'v>>,
+    route: Option<&[u8]>,
+) -> Vec<Range<usize>> {
     let route = route.and_then(|route| memchr::memmem::find(text, route).map(|start| start..start + route.len()));
     let is_in_route =
         |part: &Range<usize>| route.as_ref().is_some_and(|it| it.start <= part.start && part.end <= it.end);
     let (spelt, mut found) = (Spelt::new(text), Vec::new());
-    for value in values.filter(|value| !is_method(value)) {
-        let counts = |(part, is_words)| (is_words || value.len() >= SHORTEST_INSIDE_A_WORD).then_some(part);
+    for value in values.filter(|value| !is_method(&value.value)) {
+        let counts = |(part, is_words)| (is_words || value.value.len() >= SHORTEST_INSIDE_A_WORD).then_some(part);
         found.extend(spelt.repeats_of(value).into_iter().filter_map(counts).filter(|part| !is_in_route(part)));
     }
     found
@@ -166,7 +170,7 @@ pub fn is_boundary(name: &[u8], place: usize) -> bool {
 #[test]
 fn only_real_repeats_are_replaced_and_overlapping_ones_together() {
     let hidden = |name: &str, values: &[&str]| {
-        let values: Vec<_> = values.iter().map(|value| value.as_bytes().into()).collect();
+        let values: Vec<_> = values.iter().map(|value| Cow::from(value.as_bytes()).into()).collect();
         let alias = |part: &[u8]| format!("<{}>", part.len()).into_bytes();
         String::from_utf8(without(name.as_bytes(), &values, None, alias).into()).unwrap()
     };

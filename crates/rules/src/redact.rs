@@ -4,7 +4,7 @@ mod copies;
 mod glance;
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -281,24 +281,39 @@ impl Redactor {
         }
     }
 
-    /// Redacts a cause that was made under the `former` rules, or under these ones. The redactor has learnt the trace's `spans`.
-    /// A name and a label stay only if the spans of that name show them to be plain.
-    pub fn conceal_again<'a>(&self, cause: &mut Cause, former: &Self, spans: impl Iterator<Item = &'a [u8]>) {
-        if !is_alias(cause.service.as_bytes()) {
-            cause.service = self.service(&cause.service).into_owned();
+    /// Redacts one trace's causes, which were made under the `former` rules or under these ones. The redactor has learnt the
+    /// trace's `spans`. A name and a label stay only if the spans of that name show them to be plain.
+    pub fn conceal_again<'a>(&self, causes: &mut [Cause], former: &Self, spans: impl Iterator<Item = &'a [u8]>) {
+        let (mut names, mut labelled) = (BTreeMap::new(), BTreeMap::new());
+        for span in spans {
+            let shown = [former, self].map(|it| operations::name(&it.name(SpanHead::scan(span).name, span)));
+            for name in &shown {
+                names
+                    .entry(name.clone())
+                    .and_modify(|now| {
+                        if now == name {
+                            *now = shown[1].clone()
+                        }
+                    })
+                    .or_insert(shown[1].clone());
+                for label in [former, self].into_iter().filter_map(|it| failure(span, it)) {
+                    labelled.entry((name.clone(), label)).or_insert(span);
+                }
+            }
         }
-        let shown = |redactor: &Self, span| operations::name(&redactor.name(SpanHead::scan(span).name, span));
-        let own =
-            Vec::from_iter(spans.filter(|span| [former, self].iter().any(|it| shown(it, span) == cause.operation)));
-        if own.is_empty() && !is_alias(names::after_method(cause.operation.as_bytes())) {
-            cause.operation = operations::name(&self.bare_name(cause.operation.as_bytes(), false));
-        } else if let Some(name) = own.iter().map(|span| shown(self, span)).find(|name| *name != cause.operation) {
-            cause.operation = name;
+        for cause in causes {
+            if !is_alias(cause.service.as_bytes()) {
+                cause.service = self.service(&cause.service).into_owned();
+            }
+            let span = labelled.get(&(cause.operation.clone(), std::mem::take(&mut cause.error)));
+            if let Some(name) = names.get(&cause.operation) {
+                cause.operation = name.clone();
+            } else if !is_alias(names::after_method(cause.operation.as_bytes())) {
+                cause.operation = operations::name(&self.bare_name(cause.operation.as_bytes(), false));
+            }
+            cause.error = span.and_then(|span| failure(span, self)).unwrap_or_default();
+            self.conceal_cause(cause, &span.map_or_else(Vec::new, |span| self.message_for_label(span)));
         }
-        let labelled =
-            own.iter().find(|span| [former, self].iter().any(|it| failure(span, it).as_ref() == Some(&cause.error)));
-        cause.error = labelled.and_then(|span| failure(span, self)).unwrap_or_default();
-        self.conceal_cause(cause, &labelled.map_or_else(Vec::new, |span| self.message_for_label(span)));
     }
 
     /// The values from [`Redactor::learn`] that the text repeats.
@@ -485,7 +500,9 @@ impl<'a> Search<'a> {
     /// The message with no hidden value, and no copy of one in any attribute. `None` where nothing changes.
     fn redact(&mut self, bytes: &'a [u8], message: Message) -> Option<Vec<u8>> {
         let redacted = self.read(bytes, message);
-        let (values, others) = (self.hidden_texts(), self.redactor.others.as_deref());
+        // A link carries a source once for all its traces, so one trace's values must not change it.
+        let others = self.redactor.others.as_deref().filter(|_| message == Message::Span);
+        let values = self.hidden_texts();
         if values.is_empty() && others.is_none() {
             return redacted;
         }
@@ -606,7 +623,7 @@ impl<'a> Search<'a> {
         let is_repeated = || {
             let message = Spelt::new(message);
             texts.len().saturating_mul(message.len()) > MOST_COMPARED
-                || texts.iter().any(|text| !message.repeats_of(text).is_empty())
+                || texts.iter().any(|text| !message.repeats_of(&text.clone().into()).is_empty())
         };
         texts.len().saturating_mul(message.len()) > MOST_COMPARED
             || !texts.is_empty() && is_repeated()

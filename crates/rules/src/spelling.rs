@@ -1,5 +1,6 @@
 //! The other spellings in which a name or a message may repeat a value: in another case, or with escapes.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::ops::Range;
 
@@ -85,27 +86,44 @@ impl<'a> Spelt<'a> {
 
     /// The places that have the value as it is, and then those that have it in any spelling or cut short. Each says
     /// whether it is whole words.
-    pub fn repeats_of(&self, value: &[u8]) -> Vec<(Range<usize>, bool)> {
+    pub fn repeats_of(&self, Sought { value, spellings }: &Sought<'_>) -> Vec<(Range<usize>, bool)> {
         if self.is_too_deep {
             return vec![(0..self.text.len(), true)];
         }
         let is_words = |at| is_boundary(self.text, at) && is_boundary(self.text, at + value.len());
-        let as_it_is = memchr::memmem::find_iter(self.text, value);
+        let as_it_is = places_of(value, self.text);
         let mut found = Vec::from_iter(as_it_is.map(|at| (at..at + value.len(), is_words(at))));
-        for value in spellings(value) {
+        for value in spellings {
             for reading in &self.readings {
-                found.extend(memchr::memmem::find_iter(&reading.plain, &value).map(|start| {
+                found.extend(places_of(value, &reading.plain).map(|start| {
                     let end = start + value.len();
                     let is_words = reading.is_boundary(self.text, start) && reading.is_boundary(self.text, end);
                     (reading.place_of(start..end), is_words)
                 }));
                 let ellipses = reading.ellipses.get_or_init(|| cuts::ellipses(&reading.plain));
-                let parts = cuts::parts_of(&value, &reading.plain, ellipses);
+                let parts = cuts::parts_of(value, &reading.plain, ellipses);
                 found.extend(parts.into_iter().map(|part| (reading.place_of(part), true)));
             }
         }
         found
     }
+}
+
+/// A value that is ready to be looked for in many texts.
+pub struct Sought<'a> {
+    pub value: Cow<'a, [u8]>,
+    pub spellings: Vec<Vec<u8>>,
+}
+
+impl<'a> From<Cow<'a, [u8]>> for Sought<'a> {
+    fn from(value: Cow<'a, [u8]>) -> Self {
+        Self { spellings: spellings(&value), value }
+    }
+}
+
+/// A search first reads all of its value, so none is begun for a value that is longer than the text.
+fn places_of(value: &[u8], text: &[u8]) -> impl Iterator<Item = usize> {
+    (value.len() <= text.len()).then(|| memchr::memmem::find_iter(text, value)).into_iter().flatten()
 }
 
 /// What a [`Reading`] of a text that repeats the value may have.

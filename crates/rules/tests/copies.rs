@@ -3,6 +3,7 @@
 #[expect(dead_code)]
 mod support;
 
+use backtrail_model::identity::{DistinctSpans, Identifier};
 use backtrail_model::proto::Value::{self, Bytes, Varint};
 use backtrail_rules::{Judge, Redactor, Rules};
 use rand::rngs::SmallRng;
@@ -44,7 +45,6 @@ fn places(copy: &str) -> Vec<Vec<u8>> {
         nested(15, &nested(2, copy.as_bytes())),
         nested(5, copy.as_bytes()),
         text(9, "db.query.text", copy),
-        text(9, copy, "a key"),
         list(9, "recipients", &["nobody", copy]),
         pair(9, "order", (6, Bytes(&text(1, "customer", copy)))),
         pair(9, "body", (7, Bytes(copy.as_bytes()))),
@@ -74,6 +74,12 @@ fn a_copy_is_hidden_in_every_part_of_its_span_and_of_the_traces_other_spans() {
             assert!(!shows(&left, secret), "{}", left.escape_ascii());
         }
     }
+}
+
+#[test]
+fn a_copy_in_a_key_is_hidden_in_the_values_own_span() {
+    let span = [text(9, "user.email", "jo@mail.example"), text(9, "cart.jo@mail.example.size", "7")].concat();
+    assert!(redactor(&["user.email"]).span(&span).ends_with(&text(9, "cart.[redacted].size", "7")));
 }
 
 #[test]
@@ -161,7 +167,11 @@ fn a_urls_password_is_hidden_in_any_form_and_any_place() {
 
 #[test]
 fn a_commands_secrets_are_hidden() {
-    let commands: [&[&str]; 5] = [
+    let commands: [&[&str]; 9] = [
+        &["worker", "--password=#Pw7kq"],
+        &["worker", "--password=\"a Pw7kq\""],
+        &["worker", "--password", "'a Pw7kq'"],
+        &["worker", "-Dx.password=a&Pw7kq"],
         &["worker", "--db", "postgres://app:Pw7kq@db/orders"],
         &["worker", "--password=Pw7kq", "--verbose"],
         &["java", "-Dspring.datasource.password=Pw7kq", "-jar", "worker.jar"],
@@ -176,4 +186,43 @@ fn a_commands_secrets_are_hidden() {
             assert!(!shows(&left, "Pw7kq") && shows(&left, "worker"), "{}", left.escape_ascii());
         }
     }
+}
+
+#[test]
+fn a_span_is_the_same_one_once_a_copy_has_been_cut_out_of_it() {
+    let (secret, mut learnt) = ("jo.smith@mail.example", redactor(&["user.email"]));
+    learnt.learn(&text(9, "user.email", secret));
+    for place in places(&format!("/users/{secret}/orders")) {
+        let (span, mut spans) = ([span("quote", 5), place].concat(), DistinctSpans::default());
+        let copies = [&span[..], &learnt.span(&span)].map(|copy| spans.insert(Identifier::default().identify(copy)));
+        assert_eq!(copies, [true, false], "{}", span.escape_ascii());
+    }
+}
+
+#[test]
+fn a_traces_hidden_values_leave_its_source_alone_since_other_traces_share_that() {
+    let (mut redactor, resource) = (redactor(&[]), text(1, "deployment.environment.name", "production"));
+    redactor.learn(&text(9, "url.query", "token=production"));
+    let source = backtrail_model::Source { resource, ..source("orders") };
+    assert_eq!(redactor.source(&source), source);
+}
+
+#[test]
+fn a_secret_that_looks_like_ordinary_text_hides_no_key_status_or_stack_trace() {
+    let frames = "\tat org.springframework.beans.factory.support.AbstractBeanFactory.getBean(BeanFactory.java:2)\n";
+    let status = pair(9, "http.response.status_code", (3, Varint(500)));
+    let ordinary = [status, nested(11, &text(3, "exception.stacktrace", &frames.repeat(400)))].concat();
+    let secrets = [text(9, "url.query", "page_token=500&token=response"), text(9, "authorization", "Bearer x7Kq9")];
+    let (mut redactor, span) = (redactor(&[]), [&secrets.concat()[..], &ordinary].concat());
+    redactor.learn(&span);
+    assert!(redactor.span(&span).ends_with(&ordinary));
+}
+
+#[test]
+fn a_large_hidden_value_is_read_once_however_many_texts_its_span_has() {
+    let texts = Vec::from_iter((0..2_000).flat_map(|number| text(9, "note", &format!("{number}%20off"))));
+    let span = [text(9, "body", &"lorem ipsum ".repeat(25_000)), texts.clone()].concat();
+    let began = std::time::Instant::now();
+    assert!(redactor(&["body"]).span(&span).ends_with(&texts));
+    assert!(began.elapsed().as_secs() < 10, "it takes milliseconds, and took half a minute while it was quadratic");
 }

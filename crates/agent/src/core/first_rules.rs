@@ -4,7 +4,7 @@
 //! those rules, or says that there are none. The spans that came meanwhile are then judged by those rules.
 //! Whenever the rules change, the causes of the waiting triggers are redacted again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use backtrail_model::record::Record;
 use backtrail_model::{Cause, Class, TraceId};
@@ -81,10 +81,10 @@ impl Agent {
             let Some((rank, mut pending)) = self.pins.get(hash).map(|pin| (pin.rank, pin.pending.clone())) else {
                 continue;
             };
-            let mut growth = 0;
-            for cause in pending.iter_mut().map(|it| &mut it.cause) {
-                let charge = Pin::trigger_charge(cause);
-                self.redact_again(trace, cause, former);
+            let (mut causes, mut growth) = (Vec::from_iter(pending.iter().map(|it| it.cause.clone())), 0);
+            self.redact_again(trace, &mut causes, former);
+            for (cause, redacted) in pending.iter_mut().map(|it| &mut it.cause).zip(causes) {
+                let charge = Pin::trigger_charge(&std::mem::replace(cause, redacted));
                 // An alias can be longer than the value that it hides. No trigger is refused for that.
                 if !self.pin(trace, hash, rank, growth + Pin::trigger_charge(cause).saturating_sub(charge)) {
                     (cause.service, cause.operation, cause.error) = Default::default();
@@ -94,21 +94,27 @@ impl Agent {
             self.pins.get_mut(hash).expect("making room spares it").pending = pending;
             self.pins.changed(hash);
         }
-        let mut refused = std::mem::take(&mut self.refused_triggers);
-        refused.causes().for_each(|(trace, cause)| self.redact_again(trace, cause, former));
-        self.refused_triggers = refused;
-        let mut suspects = std::mem::take(&mut self.suspects);
-        suspects.edit_causes(|trace, cause| self.redact_again(trace, cause, former));
-        self.suspects = suspects;
+        // A wide request can have thousands of held triggers, so each trace is read once for all of them.
+        let mut causes = BTreeMap::<TraceId, VecDeque<Cause>>::new();
+        self.edit_unpinned_causes(|trace, cause| causes.entry(trace).or_default().push_back(cause.clone()));
+        causes.iter_mut().for_each(|(&trace, causes)| self.redact_again(trace, causes.make_contiguous(), former));
+        self.edit_unpinned_causes(|trace, cause| {
+            *cause = causes.get_mut(&trace).and_then(VecDeque::pop_front).expect("both passes meet the same causes");
+        });
     }
 
-    fn redact_again(&mut self, trace: TraceId, cause: &mut Cause, former: &Redactor) {
+    fn edit_unpinned_causes(&mut self, mut edit: impl FnMut(TraceId, &mut Cause)) {
+        self.refused_triggers.causes().for_each(|(trace, cause)| edit(trace, cause));
+        self.suspects.edit_causes(edit);
+    }
+
+    fn redact_again(&mut self, trace: TraceId, causes: &mut [Cause], former: &Redactor) {
         let (spans, _) = self.spans_of(trace, self.settings.key.hash(trace));
         let mut redactor = self.judge.redactor().clone();
         for (header, span) in &spans {
             self.sources.get(header.source).into_iter().for_each(|held| redactor.learn_source(&held.source));
             redactor.learn(span);
         }
-        redactor.conceal_again(cause, former, spans.iter().map(|(_, span)| &span[..]));
+        redactor.conceal_again(causes, former, spans.iter().map(|(_, span)| &span[..]));
     }
 }

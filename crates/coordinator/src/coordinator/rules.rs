@@ -58,7 +58,7 @@ impl Rules {
             return;
         }
         let is_ahead =
-            |(index, host): (_, &Host)| host.link.is_some() && self.takers.get(&index) > Some(&self.serial());
+            |(index, host): (_, &Host)| host.departure.is_none() && self.takers.get(&index) > Some(&self.serial());
         if !fleet.iter().any(is_ahead) {
             let hosts = std::mem::take(&mut self.waiting).into_iter();
             hosts.for_each(|host| fleet.send(host, ToAgent::Rules(self.present.clone())));

@@ -38,6 +38,7 @@ fn a_new_host_is_not_given_a_restored_stores_rules_while_another_host_has_later_
     rig.run(2000);
     rig.kill(0);
     rig.start(0);
+    rig.kill(1);
     rig.run(2000);
     assert_eq!(rig.hosts[0].rules_heard, [0; 0]);
     set(&mut rig, 5, 9);
