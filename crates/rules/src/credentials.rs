@@ -127,6 +127,10 @@ pub(crate) fn secrets_in_command(
     let (mut secrets, mut start) = (secrets_in(text, &is_hidden_key), 0);
     let is_secret_name = |name: &[u8]| is_hidden_key(name) || PARAMETERS.end(name);
     for word in text.split(|&byte| byte == b' ') {
+        if word.is_empty() {
+            start += 1;
+            continue;
+        }
         let inner = secrets_in(word, &is_hidden_key).into_iter();
         secrets.extend(inner.map(|secret| start + secret.start..start + secret.end));
         let name_len = memchr::memchr(b'=', word).filter(|&len| is_secret_name(&word[..len]));

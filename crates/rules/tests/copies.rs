@@ -167,8 +167,9 @@ fn a_urls_password_is_hidden_in_any_form_and_any_place() {
 
 #[test]
 fn a_commands_secrets_are_hidden() {
-    let commands: [&[&str]; 9] = [
+    let commands: [&[&str]; 10] = [
         &["worker", "--password=#Pw7kq"],
+        &["sh", "-c", "worker --password  Pw7kq"],
         &["worker", "--password=\"a Pw7kq\""],
         &["worker", "--password", "'a Pw7kq'"],
         &["worker", "-Dx.password=a&Pw7kq"],
