@@ -27,6 +27,7 @@ The topmost span's own trigger judges its duration, so such a slow trigger is pr
 ## The cost
 
 A small fleet behind an ingress passes 2% by the allowance alone. The lab's scenarios therefore report presumed traces apart, and hold them to the allowance.
+My first checker excused every `undecided` trace, and a tester showed that it would pass a build that dismissed nothing. It now excuses only requests that came through the ingress and survived an error.
 `storm-stock --hosts 12 --rps 40 --seconds 14 --seed 1` stored 12.0% of its healthy requests as presumed, and 2.8% for other reasons. `storm-mixed` stored 6.9% and 1.5%.
 
 `storm-stock --hosts 24 --rps 300 --seconds 20 --coordinators 2 --stores 1 --seed 1175307796` ran once with each release, on three cores of a crowded machine. Nothing was run at full size.

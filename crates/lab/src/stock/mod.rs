@@ -232,24 +232,35 @@ impl Run {
             let points = rates["points"].as_array().into_iter().flatten();
             points.map(|point| &point[field]).filter_map(Value::as_f64).sum::<f64>() / requests.len() as f64
         };
-        let is_unexcused = |outcome: &Outcome| outcome.is_stored && !outcome.is_presumed;
-        let healthy_stored = Reading::new("healthy_stored", share(healthy.iter().copied(), is_unexcused));
+        let healthy_presumed = share(healthy.iter().copied(), |outcome| outcome.is_presumed);
+        let healthy_stored =
+            Reading::new("healthy_stored", share(healthy.into_iter(), |it| it.is_stored) - healthy_presumed);
         let presumed = found.iter().filter(|outcome| outcome.is_presumed).count() as f64;
-        let refusals = ledger["refusals"].as_array().into_iter().flatten();
-        let unproven: f64 =
-            refusals.filter(|it| it["reason"] == "unproven").filter_map(|it| it["count"].as_f64()).sum();
+        let [unproven_errors, unproven_slow] = ["error", "slow"].map(|class| {
+            let refusals = ledger["refusals"].as_array().into_iter().flatten();
+            let own = refusals.filter(|it| it["reason"] == "unproven" && it["class"] == class);
+            own.filter_map(|it| it["count"].as_f64()).sum::<f64>()
+        });
+        let lacking_proof = requests.iter().filter(|request| request.lacks_proof).count() as f64;
         let mut readings = vec![
             Reading::new("requests", requests.len() as f64),
             Reading::new("failed_whole", share(failed.iter().copied(), is_whole)).at_least(1.0),
             Reading::new("stored_whole", share(stored.iter().copied(), is_whole)).at_least(1.0),
             Reading::new("called_complete", share(found.iter(), |outcome| outcome.is_called_complete)).at_most(0.0),
             Reading::new("ledger_stored_per_trace", total("stored") / stored.len() as f64).at_least(1.0).at_most(1.0),
-            Reading::new("ledger_refused_or_pending", total("refused") - unproven + total("pending")).at_most(0.0),
-            Reading::new("ledger_unproven", unproven),
-            Reading::new("healthy_presumed", share(healthy.into_iter(), |outcome| outcome.is_presumed)),
+            Reading::new(
+                "ledger_refused_or_pending",
+                total("refused") - unproven_errors - unproven_slow + total("pending"),
+            )
+            .at_most(0.0),
+            Reading::new("presumed_errors", presumed + unproven_errors).at_most(lacking_proof),
+            // Each service's threshold flags about 1% of its requests.
+            Reading::new("unproven_slow_per_request", unproven_slow / requests.len() as f64)
+                .at_most(0.02 * SERVICES as f64),
+            Reading::new("healthy_presumed", healthy_presumed),
             Reading::new("presumed_per_host", presumed / f64::from(self.args.hosts))
                 .at_most(ALLOWANCE + 2.0 * length.as_secs_f64()),
-            Reading::new("failed_as_presumed", share(failed.iter().copied(), |it| it.is_presumed)).at_most(0.0),
+            Reading::new("failed_undecided", share(failed.iter().copied(), |it| it.is_undecided)).at_most(0.0),
             Reading::new("ledger_dismissed", total("dismissed")),
             Reading::new("rates_per_request", rate("requests")).at_most(1.0),
         ];

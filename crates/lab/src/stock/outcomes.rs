@@ -12,7 +12,8 @@ use crate::api::{Api, Frame, Head};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outcome {
     pub is_stored: bool,
-    /// Its class is `undecided`, as that of an error which was presumed healthy and stored within its host's allowance.
+    pub is_undecided: bool,
+    /// It is undecided, and [lacks proof](Request::lacks_proof), so its host's allowance has stored it.
     pub is_presumed: bool,
     /// From the first export of a failure until a revision had every span. A trace whose gateway died may have any gap.
     pub whole_after: Option<Duration>,
@@ -54,6 +55,7 @@ pub async fn outcomes(api: &Api, store: &str, requests: &[Request], exporters: &
         let stamps: Vec<_> = stamps.into_iter().collect::<Option<_>>().context("the store cannot say what it has")?;
         let mut outcomes = Vec::from_iter(stamps.iter().map(|revisions| Outcome {
             is_stored: !revisions.is_empty(),
+            is_undecided: false,
             is_presumed: false,
             whole_after: None,
             is_called_complete: revisions.iter().any(|revision| revision.complete),
@@ -68,7 +70,8 @@ pub async fn outcomes(api: &Api, store: &str, requests: &[Request], exporters: &
                 read(api, store, revision, &Vec::from_iter(places.iter().map(|&place| &requests[place]))).await?;
             for (place, (spans, head)) in places.into_iter().zip(found) {
                 let (request, has_only_doubts) = (&requests[place], head.gaps.iter().all(|gap| gap.is_doubt()));
-                outcomes[place].is_presumed = head.class == "undecided";
+                outcomes[place].is_undecided = head.class == "undecided";
+                outcomes[place].is_presumed = outcomes[place].is_undecided && request.lacks_proof;
                 if spans == request.spans && (has_only_doubts || request.fate == Fate::Died) {
                     let waited = stamps[place][revision - 1].stored_at.duration_since(fired_at(request, exporters));
                     outcomes[place].whole_after = Some(waited.unwrap_or_default());

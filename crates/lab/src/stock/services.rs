@@ -46,6 +46,8 @@ pub struct Request {
     pub trace: TraceId,
     pub fate: Fate,
     pub entry: usize,
+    /// It came to the gateway with a parent, and survived an error. Only such a request is excused as presumed healthy.
+    pub lacks_proof: bool,
     pub duration: Duration,
     pub ended_at: SystemTime,
     /// The spans that were recorded, and the sum of their IDs.
@@ -157,7 +159,9 @@ impl Services {
         let trace = TraceId::from(u128::from(random.bits()) << 64 | u128::from(random.bits()));
         let parent = if entry != 0 || random.chance(WITH_PARENT) { random.bits() >> 1 | 1 } else { 0 };
         let (duration, ended_at) = (Duration::ZERO, SystemTime::now());
-        let request = Request { trace, fate, entry, duration, ended_at, spans: (0, 0), failures: Vec::new() };
+        let lacks_proof = fate == Fate::Survived && entry == 0 && parent != 0;
+        let request =
+            Request { trace, fate, entry, lacks_proof, duration, ended_at, spans: (0, 0), failures: Vec::new() };
         let mut play = Play { request, failing, own, exports_calls: fate != Fate::Died || random.chance(0.5) };
         play.request.duration = play.duration(entry);
         let start = ended_at - play.request.duration;

@@ -201,3 +201,16 @@ fn a_lost_origins_held_triggers_are_stored_by_a_coordinator_or_counted_as_refuse
     let counts = close(account.correct(reported))[Class::Error as usize];
     assert_eq!([counts.fired, counts.stored, counts.refused[RefusalReason::Unproven as usize]], [3, 1, 2]);
 }
+
+/// Its coordinator is lost with it, so another host fires for the trace.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the refusal names no trace")]
+fn known_issue_a_lost_origins_held_trigger_is_not_refused_if_a_witness_stores_its_trace() {
+    let lost = Account { end: Some(End { unix_ms: 0, is_clean: false }), ..<_>::default() };
+    let (mut witness, mut reported) = (Account::default(), Ledger::default());
+    reported[Class::Error as usize].held = 1;
+    witness.count_stored(0, Class::Error, false);
+    let sum = add(close(lost.correct(reported)), witness.correct(Ledger::default()))[Class::Error as usize];
+    assert_eq!(sum.stored, 1);
+    assert_eq!(sum.refused_total(), 0, "KNOWN ISSUE: the refusal names no trace");
+}
