@@ -44,12 +44,21 @@ fn a_hold_outlasts_any_time_in_which_its_coordinator_cannot_be_heard() {
 }
 
 #[test]
-fn a_dead_coordinators_hold_lapses_once_its_heir_could_have_renewed_it() {
-    let mut rig = with_hold();
-    rig.agent.link_down(rig.now, 0);
-    rig.agent.links[0].weight = 0;
-    rig.wait(HOLD_MS);
-    assert!(!rig.is_pinned(1));
+fn a_lost_coordinators_hold_outlasts_a_cut_of_five_minutes_unless_pins_are_short() {
+    for is_crowded in [false, true] {
+        let mut rig = with_hold();
+        rig.agent.link_down(rig.now, 0);
+        rig.agent.links[0].weight = 0;
+        while is_crowded && !rig.agent.pins.is_crowded() {
+            rig.ask(1, 1 + rig.agent.pins.all.len() as u64, Class::Slow);
+        }
+        rig.wait(HOLD_MS);
+        assert_eq!(rig.is_pinned(1), !is_crowded);
+        rig.wait(300_000 - HOLD_MS);
+        assert_eq!(rig.is_pinned(1), !is_crowded);
+        rig.wait(120_000);
+        assert!(!rig.is_pinned(1), "no hold lasts for ever");
+    }
 }
 
 #[test]
