@@ -190,13 +190,17 @@ impl Turn<'_> {
         let oldest = queue.oldest().filter(|&(since, _)| now - since > DELIVERY);
         let late_work =
             queue.oldest_of(LATE_WORK.0.into(), LATE_WORK.1).filter(|&(since, _)| now - since > SILENCE.times(2));
+        // A heavy trace takes the oldest's next turns too, and none of the late work's.
+        self.budget.turns_owed = self.budget.turns_owed.saturating_sub(1);
+        let oldest = oldest.filter(|_| self.budget.turns_owed == 0);
         self.budget.is_late_works_turn ^= true;
         let next = if self.budget.is_late_works_turn { late_work.or(oldest) } else { oldest.or(late_work) };
+        self.budget.out_of_turn -= 1.0;
         let has_room = |rank| self.lowest_rank_with_room().is_some_and(|lowest| lowest <= rank);
-        let next = next.filter(|&(_, seat)| has_room(self.backlog[seat].place.rank()));
-        let weight = next.map_or(1, |(_, seat)| self.budget.sizes.weight(self.backlog[seat].place.rank()));
-        self.budget.out_of_turn -= weight as f64;
-        next.into_iter().for_each(|(_, seat)| self.begin(seat));
+        let Some((_, seat)) = next.filter(|&(_, seat)| has_room(self.backlog[seat].place.rank())) else { return };
+        let weight = self.backlog[seat].rank.map_or(0, |rank| self.budget.sizes.weight(rank));
+        self.budget.turns_owed = self.budget.turns_owed.max(weight);
+        self.begin(seat);
     }
 
     /// The lowest rank for which there is room. Half the room for traces may be walking, and related traces may fill half of
@@ -231,7 +235,7 @@ impl Turn<'_> {
 
     fn begin(&mut self, seat: Seat) {
         self.shared.stats.begun += 1;
-        let Waiting { admitted, claims, place, .. } = self.backlog.remove(seat);
+        let Waiting { admitted, claims, place, rank, .. } = self.backlog.remove(seat);
         let (sealer, shared) = (self.shared.settings.sealer, &mut self.shared);
         let ticket = self.table.open(admitted.trace, place.rank(), |ticket| {
             Collection::begin(admitted, Attempt { sealer, ticket }, shared)
@@ -239,7 +243,7 @@ impl Turn<'_> {
         let collection = self.table.touch(ticket).expect("it was just opened");
         claims.into_iter().for_each(|claim| claim.apply(collection, shared));
         collection.start(shared);
-        self.budget.sizes.begin(ticket, place.rank());
+        rank.into_iter().for_each(|rank| self.budget.sizes.begin(ticket, rank));
         self.recharge(ticket, Charge { all: self.budget.usual_bytes, bulk: 0 });
     }
 

@@ -141,8 +141,9 @@ pub(crate) struct Budget {
     spare_from: Instant,
     ramp: Ramp,
     sizes: Sizes,
-    /// How many traces may begin out of turn. A heavy one leaves a debt.
+    /// How many traces may begin out of turn, and how many such turns the last heavy trace still takes.
     out_of_turn: f64,
+    turns_owed: u64,
     is_late_works_turn: bool,
     begun_by_last_period: u64,
     /// The large traces that wait for a grant.

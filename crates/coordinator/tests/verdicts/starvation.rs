@@ -119,3 +119,26 @@ fn traces_whose_host_never_answers_keep_no_higher_rank_from_beginning() {
         assert_eq!(rig.verdicts(), ["2 spans"], "{class:?}");
     }
 }
+
+#[test]
+fn the_size_of_earlier_slow_traces_costs_late_work_no_turn() {
+    let mut rig = Rig::without_wait(8);
+    rig.replace_coordinator_with(Settings { memory: 1 << 20, parts: 1, ..Settings::default() });
+    for number in 99_970..=100_000u128 {
+        let (class, spans) = if number == 99_970 { (Class::Slow, 2_000) } else { (Class::Error, 1) };
+        rig.begin_trace(number.into());
+        let visit = rig.begin(3, 0, "");
+        (0..spans).for_each(|span| rig.write_span(visit, 100 + span, 0));
+        rig.end(&[visit], 0);
+        rig.fire(3, class);
+        rig.run(100);
+    }
+    crowd(&mut rig, Class::Error);
+    for number in 100_001..=100_003u128 {
+        rig.begin_trace(number.into());
+        rig.offer(3, OfferReason::Late);
+    }
+    run_amid_errors(&mut rig, 8);
+    let is_queued = |number: &u128| rig.core.progress((*number).into()).is_some_and(|it| it.state == "queued");
+    assert_eq!((100_001..=100_003).filter(is_queued).count(), 0);
+}
