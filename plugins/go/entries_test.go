@@ -212,3 +212,61 @@ func TestALongHeadOverHTTP2IsWhole(t *testing.T) {
 	agent.last()
 	assert.Empty(t, agent.ending())
 }
+
+func TestAMiddlewaresSpanOfNoKindFailsItsRequest(t *testing.T) {
+	needOverlay(t)
+	for _, wrap := range []func(http.Handler) http.Handler{bare, Handler} {
+		for _, header := range []string{"", "Traceparent: " + outsideParent + "\r\n"} {
+			for code, want := range map[codes.Code]pb.Status_StatusCode{codes.Unset: pb.Status_STATUS_CODE_UNSET, codes.Error: pb.Status_STATUS_CODE_ERROR} {
+				agent := start(t)
+				inner := wrap(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+					agent.record(r.Context(), codes.Error)
+					trace.SpanFromContext(r.Context()).SetStatus(code, "the database is down")
+				}))
+				ask(t, listen(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					ctx, span := agent.tracer.Start(otel.GetTextMapPropagator().Extract(r.Context(), propagation.HeaderCarrier(r.Header)), "request")
+					defer span.End()
+					inner.ServeHTTP(w, r.WithContext(ctx))
+				})), header, "")
+				entries := agent.entries()
+				require.Len(t, entries, 1)
+				assert.Equal(t, want, entries[0].GetStatus().GetCode())
+			}
+		}
+	}
+}
+
+func TestAJobsCallLeavesNoGapInItsDispatchersOtherJobs(t *testing.T) {
+	p := newPlay(t)
+	dispatcher := p.worker()
+	ended := p.begin(dispatcher, "ended", trace.SpanKindInternal)
+	ended.End()
+	for _, name := range []string{"first", "second"} {
+		ctx := trace.ContextWithSpan(context.Background(), p.begin(dispatcher, name, trace.SpanKindInternal))
+		var worker *actor
+		dispatcher.do(func() { worker = p.worker() })
+		worker.do(func() { fetch(ctx, Transport(nil), p.api) })
+	}
+	// The count includes a job's own call.
+	assert.Equal(t, []int{0, 1, 1}, []int{p.gapsOf("ended"), p.gapsOf("first"), p.gapsOf("second")})
+}
+
+func TestAPollAfterAMessageHasBeenHandedOver(t *testing.T) {
+	p := newPlay(t)
+	consumer := p.worker()
+	message := p.begin(consumer, "message", trace.SpanKindConsumer)
+	var worker *actor
+	consumer.do(func() { worker = p.worker() })
+	p.gapsAfterCall(consumer, Transport(nil))
+	worker.do(func() { message.End() })
+	knownIssue("a_go_consumers_poll_leaves_no_gap_in_a_message_that_it_has_handed_over", t, p.gapsOf("message") == 0)
+}
+
+func TestARootSpanThatHasLostAMessagesContextLeavesAGap(t *testing.T) {
+	p := newPlay(t)
+	consumer := p.worker()
+	p.begin(consumer, "message", trace.SpanKindConsumer)
+	ctx := trace.ContextWithSpan(context.Background(), p.begin(consumer, "step", trace.SpanKindInternal))
+	consumer.do(func() { fetch(ctx, Transport(nil), p.api) })
+	assert.Equal(t, 1, p.gapsOf("message"))
+}

@@ -58,7 +58,9 @@ type ancestry struct {
 	standIn *place
 	// leaves is the open request for which this server span begins a new trace, as at a public endpoint, or nil.
 	leaves *place
-	// hasClaimed says that the span is to replace one of those two.
+	// above is the stand-in whose child the span becomes though its context has only the request's headers, or nil.
+	above *place
+	// hasClaimed says that the span is to replace standIn or leaves.
 	hasClaimed bool
 	read       *reading
 }
@@ -74,7 +76,9 @@ func (p *Processor) ancestryOf(ctx context.Context, above trace.Span, kind trace
 	switch standIn := a.read.standIn; {
 	case kind != trace.SpanKindServer && a.standIn != nil && a.standIn.current() == standIn && !config.NewRoot():
 		// A middleware has only read the headers, so the stand-in is still the request.
-		return p.ancestryOf(trace.ContextWithSpan(ctx, standIn.span), standIn.span, kind, config)
+		a = p.ancestryOf(trace.ContextWithSpan(ctx, standIn.span), standIn.span, kind, config)
+		a.above = standIn
+		return a
 	case kind != trace.SpanKindServer || !config.NewRoot() || a.standIn != nil && a.standIn.isVacant():
 	case standIn != nil && slices.ContainsFunc(config.Links(), standIn.isLinkToParent):
 		a.leaves = standIn.ifOpen()

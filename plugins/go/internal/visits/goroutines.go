@@ -82,6 +82,8 @@ type owner struct {
 	span trace.SpanContext
 	// hasGap is nil if each call leaves a gap of its own.
 	hasGap *atomic.Bool
+	// isAdrift says that the entry is a root span which began with no context.
+	isAdrift bool
 }
 
 func (p *Processor) openRequestOfGoroutine() []owner {
@@ -100,16 +102,16 @@ func (p *Processor) owners() (found []owner) {
 		case state == openRequest:
 			return append(found, owner{span: own.span})
 		case state == openJob:
-			found = append(found, owner{own.span, &own.hasWorkersGap})
+			found = append(found, owner{own.span, &own.hasWorkersGap, own.isAdrift})
 		case mayBeLate:
-			found = append(found, owner{own.span, &own.hasLateGap})
+			found = append(found, owner{own.span, &own.hasLateGap, own.isAdrift})
 		}
 		mayBeLate = mayBeLate && own.isAdrift
 	}
 	for _, given := range p.Marks.BacktrailGivers() {
 		for giver := (*mark)(given); giver != nil; giver = giver.outer.Load() {
 			if giver.state.Load() != endedEntry {
-				found = append(found, owner{giver.span, &giver.hasWorkersGap})
+				found = append(found, owner{giver.span, &giver.hasWorkersGap, giver.isAdrift})
 			}
 		}
 	}

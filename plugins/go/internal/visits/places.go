@@ -33,6 +33,8 @@ type place struct {
 	request *place
 	// outer is the span that a middleware further out has made for the same request, or nil.
 	outer *place
+	// speaksFor is the stand-in that fails if this span does, or nil.
+	speaksFor *place
 	// boundary is nil unless a hook of the plug-in's watches the request.
 	boundary atomic.Pointer[boundary]
 	// withheld is nil unless the span is a stand-in, and the application has a sampler or a processor.

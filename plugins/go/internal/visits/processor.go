@@ -126,6 +126,7 @@ func (p *Processor) join(s *Span, family *ancestry, from *origin) {
 			p.passName(s, added.outer)
 		}
 	}
+	added.speakFor(family.above)
 	p.markGoroutine(added)
 	p.places.put(added, nil)
 	if left := family.leaves; left != nil && left.key.trace != added.key.trace {
@@ -152,6 +153,7 @@ func (p *Processor) finish(ended *place, span *record) {
 		return
 	}
 	p.unmarkGoroutine(ended)
+	p.failStandIn(ended, span)
 	if ended.outer != nil {
 		p.passOutcome(span, ended)
 	}

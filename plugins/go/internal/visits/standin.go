@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
+
+	"backtrail/internal/failure"
 )
 
 // The span that a server's boundary starts is a stand-in. The first middleware that reads the request's headers and
@@ -22,6 +24,8 @@ type boundary struct {
 	// isClaimed says that the stand-in has been promised to another span, or that the span is to stay.
 	isClaimed atomic.Bool
 	successor atomic.Pointer[place]
+	// hasSpeaker says that a child's failure is the stand-in's.
+	hasSpeaker atomic.Bool
 
 	// mu guards the rest. A span that has ended is held until the hook has seen the response's end.
 	mu     sync.Mutex
@@ -118,6 +122,23 @@ func (open *place) claim() bool {
 	}
 	b := open.boundary.Load()
 	return b != nil && b.isClaimed.CompareAndSwap(false, true)
+}
+
+// speakFor is for a span that starts straight from the request's headers. Unless it is a call, the first such span may
+// be a middleware's that was given no kind, so its failure is the request's. The stand-in may be nil.
+func (open *place) speakFor(standIn *place) {
+	if standIn == nil || open.span.kind == trace.SpanKindClient || open.span.kind == trace.SpanKindProducer {
+		return
+	}
+	if b := standIn.boundary.Load(); b != nil && !b.hasSpeaker.Swap(true) {
+		open.speaksFor = standIn
+	}
+}
+
+func (p *Processor) failStandIn(speaker *place, span *record) {
+	if standIn := speaker.speaksFor; standIn != nil && failure.HasFailed(span) {
+		Request{p, standIn}.Fail(span.text("error.type"), span.status.Description)
+	}
 }
 
 // succeed gives the place all that the stand-in had. It fails if the request is over, or its stand-in has been recorded.

@@ -48,7 +48,10 @@ func (p *Processor) CheckCall(call *http.Request) {
 // another trace than the request that it serves.
 func (p *Processor) checkOwners(owners []owner, id trace.TraceID, carrier propagation.TextMapCarrier) {
 	defer p.guard()
-	owners = slices.DeleteFunc(owners, func(o owner) bool { return o.span.TraceID() == id })
+	isOwn := func(o owner) bool { return o.span.TraceID() == id }
+	// A call in a job's context is not that of the other jobs which its dispatcher has begun in the same way.
+	hasJob := slices.ContainsFunc(owners, isOwn)
+	owners = slices.DeleteFunc(owners, func(o owner) bool { return isOwn(o) || hasJob && o.isAdrift })
 	if len(owners) == 0 || isExport(carrier) {
 		return
 	}

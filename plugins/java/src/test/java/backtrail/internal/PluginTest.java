@@ -419,6 +419,18 @@ class PluginTest {
                 !agent.find(gap).isEmpty());
     }
 
+    @Test
+    void aHeartbeatAmidARequest() throws Exception {
+        start(Map.of());
+        Thread heartbeat = new Thread(() -> calling(span(SpanKind.CLIENT)).end());
+        Span request = span(SpanKind.SERVER);
+        heartbeat.start();
+        heartbeat.join();
+        request.end();
+        String gap = "call request " + request.getSpanContext().getSpanId();
+        knownIssue("a_heartbeat_gives_no_request_a_gap", agent.find(gap).isEmpty());
+    }
+
     private static void knownIssue(String name, boolean holds) {
         assertFalse(holds, name + " now passes; make it an ordinary test");
     }
