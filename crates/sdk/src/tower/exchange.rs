@@ -144,7 +144,7 @@ impl Exchange {
         }
         let is_served = self.side == Side::Server && span.is_top();
         let is_empty = response.body().is_end_stream();
-        if is_served && may_be_refused(status, response.headers(), is_empty) {
+        if is_served && self.may_be_refused(status, response.headers(), is_empty) {
             span.abort();
         }
         if is_empty {
@@ -154,7 +154,9 @@ impl Exchange {
         // A client's transport reports a short body by itself.
         let has_body = is_served && !is_empty && self.takes_body(status);
         let promised_bytes = has_body.then(|| promised_bytes(&response)).flatten();
-        let is_midway = has_body && promised_bytes != Some(0) && response.body().size_hint().exact() != Some(0);
+        let is_midway = has_body
+            && has_doubtful_framing(response.headers(), promised_bytes)
+            && response.body().size_hint().exact() != Some(0);
         response.map(|body| TracedBody {
             body,
             span,
@@ -167,6 +169,16 @@ impl Exchange {
             is_midway,
             progress: None,
         })
+    }
+
+    /// Whether a server may refuse a head that has no body. One that refuses any other drops its body unread.
+    fn may_be_refused(&self, status: StatusCode, headers: &HeaderMap, is_empty: bool) -> bool {
+        let is_interim = status.is_informational() && status != StatusCode::SWITCHING_PROTOCOLS;
+        let has_both = is_empty && headers.contains_key(TRANSFER_ENCODING) && headers.contains_key(CONTENT_LENGTH);
+        // Where no body may follow, hyper leaves out `Transfer-Encoding`, unless it has written a HEAD's length first.
+        let has_length_first =
+            || headers.keys().take_while(|&name| name != TRANSFER_ENCODING).any(|name| name == CONTENT_LENGTH);
+        is_interim || has_both && (self.takes_body(status) || self.is_head && has_length_first())
     }
 
     fn takes_body(&self, status: StatusCode) -> bool {
@@ -212,10 +224,11 @@ fn note_early_end(span: &mut Span) -> EndedBy {
     }
 }
 
-/// Whether HTTP forbids the head of a response that has no body. A server that refuses any other drops its body unread.
-fn may_be_refused(status: StatusCode, headers: &HeaderMap, is_empty: bool) -> bool {
-    let is_interim = status.is_informational() && status != StatusCode::SWITCHING_PROTOCOLS;
-    is_interim || is_empty && headers.contains_key(TRANSFER_ENCODING) && headers.contains_key(CONTENT_LENGTH)
+/// Whether the head can explain why its body is dropped unread. Under a sound head, an outer layer has replaced it.
+/// `Transfer-Encoding` counts alone, since an outer layer may yet add a length.
+fn has_doubtful_framing(headers: &HeaderMap, promised_bytes: Option<u64>) -> bool {
+    let sound_lengths = usize::from(promised_bytes.is_some());
+    headers.contains_key(TRANSFER_ENCODING) || headers.get_all(CONTENT_LENGTH).iter().count() != sound_lengths
 }
 
 /// Runs `work` under the span. One that records nothing must not hide the span of an outer layer.
@@ -274,7 +287,7 @@ pin_project! {
         sent_bytes: u64,
         // By a server's `Content-Length`.
         promised_bytes: u64,
-        // It has more to give, and either has been polled or is owed to a client.
+        // It has more to give, and either has been polled or has a head that a server may refuse.
         is_midway: bool,
         progress: Option<Arc<Progress>>,
     }

@@ -104,8 +104,8 @@ async fn a_rust_request_whose_task_its_server_aborts_is_aborted() {
 }
 
 #[tokio::test]
-async fn a_body_is_aborted_only_if_it_is_dropped_before_its_end() {
-    for (frames_read, ending) in [(0, Ending::Aborted), (1, Ending::Aborted), (3, Ending::Answered)] {
+async fn a_body_is_aborted_only_if_it_is_dropped_midway() {
+    for (frames_read, ending) in [(0, Ending::Answered), (1, Ending::Aborted), (3, Ending::Answered)] {
         let mut host = Host::new("host-0");
         let parts = async || Body::from_stream(stream::iter(["first", "last"].map(Ok::<_, String>)));
         let router = Router::new().route("/", get(parts)).layer(ServerLayer::new(host.recorder.clone()));
@@ -131,6 +131,9 @@ async fn a_response_that_hyper_refuses_is_no_success_and_one_that_owes_no_body_i
         ("GET", 204, vec![], "hello", Ending::Answered),
         ("GET", 304, vec![], "hello", Ending::Answered),
         ("HEAD", 200, vec![length], "hello", Ending::Answered),
+        ("HEAD", 200, vec![chunked, length], "", Ending::Answered),
+        ("HEAD", 200, vec![length, chunked], "", Ending::Aborted),
+        ("GET", 304, vec![chunked, length], "", Ending::Answered),
         ("CONNECT", 200, vec![], "hello", Ending::Answered),
     ] {
         let (mut host, case) = (Host::new("host-0"), format!("{method} {status} {headers:?} {text}"));
