@@ -10,8 +10,9 @@ import pytest
 import uvicorn
 from conftest import INBOUND, outlines
 from opentelemetry import propagate
+from opentelemetry.context import Context
 from opentelemetry.instrumentation.flask import FlaskInstrumentor
-from opentelemetry.trace import SpanKind
+from opentelemetry.trace import INVALID_SPAN, SpanKind, get_current_span, use_span
 from servers import answering, traced
 from uvicorn.middleware.wsgi import _WSGIMiddleware
 from werkzeug.serving import make_server
@@ -241,6 +242,20 @@ def test_work_outside_the_requests_span_leaves_a_gap(sdk, agent, work, place):
     # A middleware's query has no receiver, so it matters only to a span that would show none of the request's work.
     has_gap = work in (call_traced, call_untraced) or (work is query and place == "alone")
     assert (count(sdk, "call "), count(sdk, "reply ")) == (has_gap, 0)
+
+
+@pytest.mark.parametrize("is_meant", [True, False])
+def test_a_root_span_after_the_requests_end_leaves_a_gap_unless_it_has_left_its_context_on_purpose(sdk, is_meant):
+    inner, spans = flask_app(sdk), []
+    inner.before_request(lambda: spans.append(get_current_span()))
+
+    def app(environ, start):
+        body = inner(environ, start)
+        with use_span(spans[0] if is_meant else INVALID_SPAN), sdk.tracer.start_as_current_span("job", Context()):
+            call_traced(sdk, None)
+        return body
+
+    assert (ask_werkzeug(app), count(sdk, "call ")) == (200, 0 if is_meant else 1)
 
 
 def test_a_request_that_a_middleware_has_held_up_fails_once_and_its_first_span_has_a_gap(sdk, monkeypatch):

@@ -7,9 +7,12 @@ from typing import Any
 
 from opentelemetry.trace import Span
 
+#: A call in an older trace leaves a gap.
+_MOST_BEGUN = 256
+
 
 class Request:
-    __slots__ = ("called", "carrier", "inner", "is_claimed", "is_open", "own", "start_ns", "status", "strayed")
+    __slots__ = ("begun", "called", "carrier", "inner", "is_claimed", "is_open", "own", "start_ns", "status", "strayed")
 
     def __init__(self, carrier: Mapping[str, Any]) -> None:
         self.carrier, self.start_ns = carrier, time.time_ns()
@@ -21,6 +24,11 @@ class Request:
         #: The traces in which it has had calls, and spans or calls, outside any request's span. Two show enough.
         self.called: tuple[int, ...] = ()
         self.strayed: tuple[int, ...] = ()
+        #: The newest traces that it has begun on purpose, as a background job's.
+        self.begun: tuple[int, ...] = ()
+
+    def note_begun(self, trace_id: int) -> None:
+        self.begun = (*self.begun[1 - _MOST_BEGUN :], trace_id)
 
     def note_stray(self, trace_id: int, is_call: bool) -> None:
         self.strayed = tuple({*self.strayed[:2], trace_id})

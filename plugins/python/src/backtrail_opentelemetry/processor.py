@@ -146,7 +146,11 @@ class Processor(SpanProcessor):
             return
         if request.inner is None:
             request.note_stray(trace_id, is_call)
-        elif is_call and not request.inner.is_recording() and not request.called:
+        elif not is_call:
+            # A root that starts while a span of the request's is current has not lost its context.
+            if handoffs.current().trace_id in (request.inner.get_span_context().trace_id, *request.begun):
+                request.note_begun(trace_id)
+        elif not request.inner.is_recording() and not request.called and trace_id not in request.begun:
             request.note_stray(trace_id, is_call)
             self.note_missing(request.inner, request.called)
 
