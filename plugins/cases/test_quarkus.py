@@ -32,7 +32,6 @@ WAYS = {
     "panic in the body of a bare route": (Fetch, "break-route", {"failed"}),
     "HTTP/2 panic in the body of a bare route": (HTTP2, "break-route", {"failed"}),
     "panic in a stream": (Fetch, "break-stream", {"failed"}),
-    "HTTP/2 panic in a stream": (HTTP2, "break-stream", {"aborted"}),
     "closes unanswered": (Fetch, "drop", {"failed"}),
     "resets": (Fetch, "reset", {"failed"}),
     "HTTP/2 reset": (HTTP2, "reset", {"aborted"}),
@@ -62,6 +61,19 @@ def test_a_request_fires_as_it_ended(alone, quarkus, way):
     make, plan, expected = WAYS[way]
     (client := make(quarkus, plan)).outcome()
     assert rules(alone, {way: client}) == {way: expected}
+
+
+class KnownIssue(Exception):
+    """The one way in which a test of a known issue is expected to fail."""
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the plug-in sees no exception, only the stream's reset")
+def test_known_issue_a_quarkus_stream_that_fails_over_http2_fires_failed(alone, quarkus):
+    (client := HTTP2(quarkus, "break-stream")).outcome()
+    fired = rules(alone, {"stream": client})["stream"]
+    if fired == {"aborted"}:
+        raise KnownIssue
+    assert fired == {"failed"}
 
 
 def test_a_copied_trail_is_taken_off(quarkus):
