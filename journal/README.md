@@ -41,6 +41,8 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Time and expiry by majority](agreed-time.md)
 - [One clock for a host](boot-clock.md)
 - [Hosts choose among the store's clocks](hosts-choose-among-the-stores-clocks.md)
+- [A seal waits for its roster](a-seal-waits-for-its-roster.md)
+- [A ruling changes no class](rulings-change-no-class.md)
 
 ## Finding a trace's hosts, and watching for late work
 
@@ -83,6 +85,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [A slow coordinator loses its share](weighing-coordinators.md)
 - [Fewer coordinators, and as many store nodes](how-many-coordinators.md)
 - [An exact ledger](an-exact-ledger.md)
+- [Who owns late work](who-owns-late-work.md)
 
 ## The coordinator's cost
 
@@ -139,6 +142,8 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Related requests](related-requests.md)
 - [Counting all requests](true-rates.md)
 - [Where a span ran, and other things that Collectors blur](where-a-span-ran.md)
+- [Every coordinator tells every loss](every-coordinator-tells-every-loss.md)
+- [Requests that are only presumed healthy](presumed-healthy.md)
 
 ## The SDK and the plug-ins
 
@@ -157,6 +162,9 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Exact counts from an SDK that only exports finished spans](plugin-counts.md)
 - [A plug-in's visit must outlive its process](plugin-spools.md)
 - [The plug-ins' last rows of lost data and wrong answers](the-plug-ins-last-rows.md)
+- [Calls with no owner, in Rust and Java](calls-with-no-owner.md)
+- [Go: whose request a span is, and whose call](go-stand-in-and-marks.md)
+- [Whose job a Node queue runs](whose-job-a-node-queue-runs.md)
 
 ## The store
 
@@ -183,6 +191,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Time that the store cannot account for](time-that-the-store-cannot-account-for.md)
 - [Moving old traces to a bucket](moving-to-a-bucket.md)
 - [Revising a moved trace](revising-a-moved-trace.md)
+- [What a missing object shows](what-a-missing-object-shows.md)
 
 ## Reading and searching
 
@@ -232,3 +241,4 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Checking the last fixes](checking-the-last-fixes.md)
 - [Racy tests and weak checks: which are mended](mending-weak-checks.md)
 - [Dropping the programs before 0.7.0](dropping-old-programs.md)
+- [Checking the first fixes of 0.9.0](checking-0.9.0s-first-fixes.md)

@@ -45,3 +45,18 @@ fn a_new_host_is_not_given_a_restored_stores_rules_while_another_host_has_later_
     rig.run(2000);
     assert_eq!(rig.hosts[0].rules_heard, [9]);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the new host has the earlier rules")]
+fn known_issue_a_new_host_that_comes_first_is_not_given_a_restored_stores_rules() {
+    let mut rig = Rig::on_defaults(2);
+    rig.real_fleet = Some(Default::default());
+    rig.real_fleet.as_mut().unwrap().0.declare(Declaration::Rules(RulesChange { replaces: 0, text: "#".into() }), 5);
+    (rig.hosts[0].rules_serial, rig.hosts[0].awaits_rules, rig.hosts[1].rules_serial) = (Some(0), true, Some(7));
+    rig.replace_coordinator();
+    rig.run(2000);
+    rig.kill(1);
+    rig.replace_coordinator();
+    rig.run(2000);
+    assert!(rig.hosts[0].rules_heard.is_empty(), "KNOWN ISSUE: the new host has the earlier rules");
+}
