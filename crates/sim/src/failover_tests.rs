@@ -80,6 +80,15 @@ fn survivors_with_a_third_to_spare_take_over_from_a_loss_of_power_in_time_and_na
     }
 }
 
+/// In these seeds the heirs' walks slow down just as the oldest inherited traces fall due.
+#[test]
+fn an_heir_with_a_short_queue_gives_up_on_no_inherited_trace() {
+    let roomy = FaultKind::SlowCoordinatorLink { bytes_per_s: 1_700_000 };
+    for seed in [5, 9] {
+        check_survivors((seed, Some(Class::Slow)), roomy, FaultKind::LoseCoordinator, 100);
+    }
+}
+
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: fresh traces")]
 fn known_issue_a_loss_of_power_in_a_storm_needs_hardly_any_holds() {

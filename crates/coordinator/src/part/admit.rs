@@ -162,7 +162,9 @@ impl Turn<'_> {
             if self.backlog.queued() == 0 && !(lowest <= Rank::Slow && self.queue_inherited_early()) {
                 break;
             }
-            let in_time_from = self.shared.now - self.quota.longest_in_time;
+            // A short queue has time for all, so it passes over only the traces that are late already.
+            let in_time_from =
+                self.shared.now - if self.quota.are_too_many { self.quota.longest_in_time } else { DELIVERY };
             let Some(seat) = self.backlog.queue.next(lowest, in_time_from, self.quota.are_too_many) else { break };
             self.earn_turn();
             self.begin(seat);
