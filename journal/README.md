@@ -56,6 +56,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [One watcher, with one cursor for each host](one-watcher.md)
 - [Pack format 3: foreseen heads and numbered words](foreseen-heads.md)
 - [Notes for every trace](notes-for-every-trace.md)
+- [Deleting notes](deleting-notes.md)
 
 ## Overload and failover
 

@@ -6,7 +6,6 @@
 //! | --- | --- |
 //! | `time`, `ids`, `settings`, `snapshot`, `stats` | Plain values |
 //! | `admission` | The limit on work in hand, and the order in which delayed traces go |
-//! | `notes` | Which hosts have lately recorded each trace |
 //! | `fleet` | The hosts, their links, and the log of roll calls |
 //! | `intake` | Splits what a link has read into facts and span bytes |
 //! | `routes` | Where calls have led, by which doubts are ranked |
@@ -23,7 +22,6 @@ mod declared_routes;
 mod fleet;
 mod ids;
 mod intake;
-mod notes;
 mod part;
 mod routes;
 mod rulings;
@@ -41,7 +39,7 @@ pub use declared_routes::{Route, RouteList};
 pub use fleet::LinkAction;
 pub use ids::LinkId;
 pub use intake::{Intake, IntakeError};
-pub use settings::{Following, Settings};
+pub use settings::Settings;
 pub use shell::{Config, run};
 pub use stats::Stats;
 pub use trace::{Progress, Timer};

@@ -26,7 +26,6 @@ pub struct Settings {
     /// or a mirror that adds no header, then leaves a `complete` trace short of a visit. Turn it on only where neither can
     /// happen. See journal/bugs/direct-replies-skipped-the-roll-call.md.
     pub all_calls_direct: bool,
-    pub notes: Following,
     pub merger: backtrail_rules::MergerConfig,
     /// How many parts share the traces: from 1 to 16.
     pub parts: usize,
@@ -47,23 +46,10 @@ impl Default for Settings {
             export_delay: Duration::from_secs(6),
             routes: Vec::new(),
             all_calls_direct: false,
-            notes: Following::default(),
             merger: backtrail_rules::MergerConfig::default(),
             parts: 4,
             lends_parts: false,
             giant_facts: 10_000,
         }
     }
-}
-
-/// When hosts send this coordinator [notes](crate::notes). At 2,000 hosts they save four fifths of what it sends to them. They are
-/// off because they miss a visit that has run for over 75 s, and because every storm at full size has collapsed with them. Turn
-/// them on only to measure. See journal/notes-for-every-trace.md.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum Following {
-    /// While that costs less than naming each flagged trace to every host.
-    Auto,
-    Always,
-    #[default]
-    Never,
 }

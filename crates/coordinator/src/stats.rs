@@ -53,10 +53,6 @@ pub struct Stats {
     /// Traces put on a roll call: for their proof, and to keep them pinned while they wait.
     pub rolled: u64,
     pub held: u64,
-    /// Notes received, the traces that rounds therefore named only to their own hosts, and the memory that this takes.
-    pub notes: u64,
-    pub narrowed: u64,
-    pub notes_bytes: u64,
     /// Stock spans whose ancestors were to be looked at, and the times that every host was asked for those.
     pub suspects: u64,
     pub wide_looks: u64,

@@ -25,7 +25,6 @@ const HEARTBEAT_MS: u32 = 200;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Script {
     pub seed: u64,
-    pub marked_ids: bool,
     pub streams: Vec<Stream>,
     pub absences: Vec<Absence>,
     /// For each host, the process that plays it.
@@ -39,9 +38,7 @@ pub struct Script {
 
 impl Script {
     pub fn schedule(&self) -> Schedule {
-        Schedule::new(self.placement.len() as u32, self.seed, self.streams.clone())
-            .with_absences(&self.absences)
-            .with_marked_ids(self.marked_ids)
+        Schedule::new(self.placement.len() as u32, self.seed, self.streams.clone()).with_absences(&self.absences)
     }
 
     pub fn hosts_of(&self, machine: u32) -> Vec<u32> {

@@ -194,11 +194,6 @@ impl Slot {
     }
 
     #[inline]
-    pub fn in_hash(hash: u64) -> Self {
-        Self(((hash >> Self::SHIFT) % Self::COUNT as u64) as u16)
-    }
-
-    #[inline]
     fn put_in(self, hash: u64) -> u64 {
         hash & !((Self::COUNT as u64 - 1) << Self::SHIFT) | u64::from(self.0) << Self::SHIFT
     }

@@ -296,7 +296,7 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// This bit of a seal's round says that its sealer took notes, and so kept the watch in most hosts' place.
+    /// This bit of a seal's round says that its sealer was of 0.8.0 and took notes, and so kept the watch in most hosts' place.
     pub const BY_NOTES: u64 = 1 << 48;
 
     pub fn round_number(self) -> u64 {

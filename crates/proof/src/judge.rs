@@ -54,15 +54,6 @@ pub struct Verdict {
     pub search: Option<Search>,
     /// The losses that can explain what a named host lacks. The search may reach further back.
     pub since: Option<Since>,
-    /// Evidence shows that an earlier part of the request is missing, or the entry does not date it. That part may be of any age.
-    pub lacks_its_start: bool,
-}
-
-impl Verdict {
-    /// Whether a roll call serves that has left out hosts whose records of the trace are all from before that time.
-    pub fn needs_nothing_before(&self, time: Instant) -> bool {
-        !self.lacks_its_start && self.since.is_none_or(|since| time <= since.forgot)
-    }
 }
 
 impl Case<'_> {
@@ -115,8 +106,7 @@ impl Case<'_> {
         open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
-        let lacks_its_start = open.contains(&Obligation::Entry) || self.may_be_of_any_age(&shape, &open);
-        Verdict { open, search: Some(search), since: Some(since), lacks_its_start }
+        Verdict { open, search: Some(search), since: Some(since) }
     }
 
     fn may_be_of_any_age(&self, shape: &Shape<'_>, open: &[Obligation]) -> bool {

@@ -133,21 +133,6 @@ impl RollCall {
         Arc::make_mut(self.answers.entry(host.0 % SHARDS).or_default()).insert(host, answer);
     }
 
-    /// Amends a host's answer. It claimed a trace that it had not pinned, and may have forgotten that since.
-    pub fn hear_of_forgetting(&mut self, host: HostId, forgot_at: Instant) {
-        let shard = self.answers.get_mut(&(host.0 % SHARDS));
-        let Some(answer) = shard.and_then(|shard| Arc::make_mut(shard).get_mut(&host)) else { return };
-        answer.has_nothing_new = false;
-        if answer.forgot_at < Some(forgot_at) {
-            answer
-                .forgot_at
-                .replace(forgot_at)
-                .into_iter()
-                .for_each(|earlier| _ = self.forgot.remove(&(earlier, host)));
-            self.forgot.insert((forgot_at, host));
-        }
-    }
-
     pub fn asked_at(&self) -> Instant {
         self.asked_at
     }

@@ -7,14 +7,13 @@ use std::fmt;
 use backtrail_model::GapReason;
 use backtrail_wire::frame::{Codec, HEADER_LEN};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
-use backtrail_wire::notes::Notes;
 
 use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::scenario::{Fault, FaultKind, START, Scenario};
 use crate::truth::Visit;
 use crate::workload::{Hop, Workload};
 use crate::world::World;
-use crate::{Check, KEY, Violation};
+use crate::{Check, Violation};
 
 /// Long enough for the slowest queue and for a seal's deadline.
 const SETTLING: Time = 12 * SECOND;
@@ -56,9 +55,6 @@ pub struct Load {
     /// Host 0 falls silent before the first request. The shares leave out the requests that it serves.
     #[arg(long)]
     pub silent_host: bool,
-    /// Coordinators follow their slots. Each link carries this many random notes a second, in place of unflagged requests.
-    #[arg(long, value_name = "N")]
-    pub notes: Option<u32>,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -78,9 +74,6 @@ pub(crate) struct Meter {
     pub sent_bytes: BTreeMap<&'static str, u64>,
     /// Those that were sent whole, and not as a position in an earlier round.
     pub fingerprints: u64,
-    /// As in [`Load::notes`], and how many of those each link has carried.
-    notes_per_s: u64,
-    notes_sent: BTreeMap<usize, u64>,
 }
 
 impl Meter {
@@ -89,16 +82,6 @@ impl Meter {
         self.messages += messages as u64;
         self.control_bytes += (self.frame.len() - record_bytes) as u64;
         self.frame.clear();
-    }
-
-    pub fn add_notes(&mut self, link: usize, messages: &mut Vec<ToCoordinator>, now: Time) {
-        let due = now.min(self.steady.end).saturating_sub(START) * self.notes_per_s / SECOND;
-        let numbers = self.notes_sent.insert(link, due).unwrap_or(0)..due;
-        if !numbers.is_empty() {
-            let fingerprints =
-                numbers.map(|it| KEY.fingerprint(((link as u128) << 64 | u128::from(it)).into())).collect();
-            messages.push(ToCoordinator::Notes(Notes { fingerprints, ..Notes::default() }));
-        }
     }
 
     pub fn going_up(&mut self, messages: &[ToCoordinator], now: Time) {
@@ -122,10 +105,8 @@ impl Meter {
                 self.fingerprints += call
                     .asked
                     .iter()
-                    .chain(&call.noted)
                     .chain(&call.standing)
                     .chain(&call.held)
-                    .chain(call.noted_holds.as_deref().into_iter().flatten())
                     .map(|batch| batch.len() as u64)
                     .sum::<u64>();
             }
@@ -192,7 +173,6 @@ impl Load {
             declares_routes: self.declare_routes,
             all_calls_direct: self.all_calls_direct,
             export_wait: true,
-            notes: self.notes.is_some(),
             export_delay: crate::application::ANNOUNCED_EXPORT_DELAY,
             giant_facts: None,
             faults: self.silent_host.then_some(silence).into_iter().collect(),
@@ -203,11 +183,7 @@ impl Load {
         let scenario = self.scenario();
         let (mut world, period) = (World::new(&scenario, None, None), scenario.workload.period);
         world.run_until(START);
-        world.meter = Some(Meter {
-            steady: START + period / 2..START + period,
-            notes_per_s: self.notes.unwrap_or(0).into(),
-            ..Meter::default()
-        });
+        world.meter = Some(Meter { steady: START + period / 2..START + period, ..Meter::default() });
         // A stock SDK has no way to fire a trigger, so the query API flags the requests that have none.
         for time in (START..START + period + SECOND).step_by(100 * MS as usize) {
             world.run_until(time);

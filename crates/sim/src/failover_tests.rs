@@ -116,23 +116,3 @@ fn survivors_with_room_have_a_dead_coordinators_slow_traces_within_two_seconds()
     });
     assert!(after * 100 >= before * 92, "{after} traces are pulled, and {before} were");
 }
-
-#[test]
-fn survivors_name_traces_from_outside_only_to_their_own_hosts_from_the_moment_of_a_death() {
-    let [with, without] = [true, false].map(|notes| {
-        let slow = FaultKind::SlowCoordinatorLink { bytes_per_s: 5_000_000 };
-        let mut scenario =
-            Scenario { hosts: 60, pool_bytes: 8 << 20, notes, ..failover((1, None), slow, FaultKind::KillCoordinator) };
-        (scenario.workload.visits, scenario.workload.outside) = ((3, 3), 1.0);
-        scenario.faults.pop();
-        let mut world = World::new(&scenario, None, None);
-        world.run_until(KILLED_AT);
-        world.meter = Some(Default::default());
-        world.run_until(KILLED_AT + 3 * SECOND);
-        let fingerprints = world.meter.take().unwrap().fingerprints;
-        world.run_until(KILLED_AT + 12 * SECOND);
-        assert!(world.oracle.violations.is_empty(), "{}", world.oracle.violations[0]);
-        fingerprints
-    });
-    assert!(with < without / 10, "{with} fingerprints with notes, and {without} without");
-}

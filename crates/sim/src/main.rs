@@ -52,9 +52,6 @@ enum Command {
 struct Mix {
     #[command(flatten)]
     kind: Kind,
-    /// Whether hosts send notes. By default they do in half of the seeds.
-    #[arg(long)]
-    notes: Option<bool>,
     /// Judges each trace with this many visits and calls as a giant, in a job of its own.
     #[arg(long)]
     giant_facts: Option<usize>,
@@ -72,7 +69,7 @@ struct Kind {
     /// Gives each seed more hosts, which join, leave and are reset one after another.
     #[arg(long)]
     churning: bool,
-    /// Gives each seed notes, and late messages while links and coordinators fail.
+    /// Gives each seed late messages while links and coordinators fail.
     #[arg(long)]
     watching: bool,
     /// Gives each seed a storm and one slow host, coordinator or store.
@@ -83,7 +80,7 @@ struct Kind {
 impl Mix {
     fn scenario(self, seed: u64) -> Scenario {
         let scenario = self.kind.scenario(seed);
-        Scenario { notes: self.notes.unwrap_or(scenario.notes), giant_facts: self.giant_facts, ..scenario }
+        Scenario { giant_facts: self.giant_facts, ..scenario }
     }
 }
 

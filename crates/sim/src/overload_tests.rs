@@ -26,7 +26,6 @@ pub(crate) fn storm(offered_per_s: usize, kind: FaultKind) -> Scenario {
         skew: 1,
         declares_routes: false,
         all_calls_direct: false,
-        notes: false,
         export_wait: false,
         workload: Workload {
             requests: offered_per_s * SECONDS,

@@ -36,8 +36,6 @@ pub struct Scenario {
     pub export_wait: bool,
     /// How long the coordinators then wait. The oracle knows only the simulated SDKs' delay, which is under the product's default.
     pub export_delay: Time,
-    /// Coordinators follow their slots, whatever that costs.
-    pub notes: bool,
     /// In place of the default in the coordinators' settings.
     pub giant_facts: Option<usize>,
     pub workload: Workload,
@@ -199,12 +197,12 @@ impl Scenario {
         scenario
     }
 
-    /// The seed's scenario with notes, and with messages that come again while links and coordinators fail. Requests go on
-    /// past the first watches' end, so hosts vouch for those, and no last look makes up for a missed note.
+    /// The seed's scenario with messages that come again while links and coordinators fail. Requests go on
+    /// past the first watches' end, so hosts vouch for those, and no last look makes up for a missed watch.
     pub fn watching(seed: u64) -> Self {
         use FaultKind::{CutOffHost, DrainCoordinator, KillCoordinator, LoseCoordinator, ResetLink};
         let (mut scenario, rng) = (Self::of_seed(seed), &mut SmallRng::seed_from_u64(!seed));
-        (scenario.hosts, scenario.notes, scenario.all_calls_direct) = (scenario.hosts + 6, true, false);
+        (scenario.hosts, scenario.all_calls_direct) = (scenario.hosts + 6, false);
         let workload = &mut scenario.workload;
         (workload.requests, workload.period, workload.visits, workload.flagged) = (100, 90 * SECOND, (2, 3), 1.0);
         (workload.hops, workload.busy_hosts) = (vec![Hop::RedeliveredLate, Hop::Mirrored], workload.busy_hosts.min(1));
@@ -361,7 +359,6 @@ impl Scenario {
             skew,
             declares_routes: false,
             all_calls_direct: rng.random_bool(0.3),
-            notes: seed % 4 >= 2,
             export_wait: seed % 2 == 1 || (0..services).any(|service| workload.is_exported(service)),
             workload,
             export_delay: crate::application::ANNOUNCED_EXPORT_DELAY,

@@ -85,7 +85,7 @@ fn every_promise_holds_while_hosts_come_and_go() {
 }
 
 #[test]
-fn every_promise_holds_while_coordinators_watch_by_notes() {
+fn every_promise_holds_while_watches_outlast_links_and_coordinators() {
     holds((0..WATCHING_SEEDS).into_par_iter().chain([141, 720000644]), Scenario::watching, "--watching");
 }
 
@@ -116,8 +116,7 @@ fn every_planted_bug_is_caught() {
         let fails = |scenario: &Scenario, planted| {
             run(scenario, planted, None).violations.iter().any(|found| found.check == bug.symptom())
         };
-        let kinds: &[fn(u64) -> Scenario] =
-            if bug.needs_long_watches() { &[Scenario::watching] } else { &[Scenario::of_seed, Scenario::harsh] };
+        let kinds: &[fn(u64) -> Scenario] = &[Scenario::of_seed, Scenario::harsh];
         let mut scenarios = (0..SEEDS).flat_map(|seed| kinds.iter().map(move |kind| kind(seed)));
         let is_caught = scenarios.any(|one| fails(&one, Some(bug)) && !fails(&one, None));
         (!is_caught).then(|| format!("{} went unnoticed", bug.name()))
@@ -136,7 +135,6 @@ fn load(routes: Routes) -> Load {
         declare_routes,
         all_calls_direct,
         silent_host,
-        notes: None,
         seed: 1,
     }
 }
@@ -170,13 +168,6 @@ fn a_roll_call_finds_every_host_and_only_calls_declared_direct_need_none() {
     }
 }
 
-#[test]
-fn notes_find_every_host_with_far_fewer_fingerprints() {
-    let [without, with] = [None, Some(100)].map(|notes| Load { hosts: 100, notes, ..load(Routes::Mixed) }.measure());
-    assert_eq!((with.violations.len(), with.never_whole), (0, 0.0), "{with}");
-    assert!(with.fingerprints_per_s < without.fingerprints_per_s / 3.0, "{with}\n{without}");
-}
-
 /// Whether some seed shows the violation. Any change to the messages moves failures to other seeds. So when none of the known ones
 /// does, their fleets and faults get other requests, and then further seeds are searched.
 fn some_seed_shows(scenario: fn(u64) -> Scenario, known: &[u64], is_it: impl Fn(&Violation) -> bool + Sync) -> bool {
@@ -193,7 +184,7 @@ fn a_slow_coordinator_calls_no_live_host_unreachable() {
         violation.detail.contains("unreachable)` is not") || violation.detail.contains("unreachable` is not")
     };
     seeds.into_par_iter().for_each(|seed| {
-        let found = run(&Scenario { notes: false, ..Scenario::slow(seed) }, None, None).violations;
+        let found = run(&Scenario::slow(seed), None, None).violations;
         assert_eq!(Vec::from_iter(found.into_iter().filter(is_untrue).map(|it| it.detail)), [""; 0], "seed {seed}");
     });
 }

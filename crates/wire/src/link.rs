@@ -127,7 +127,7 @@ pub enum ToCoordinator {
     /// Sent with each status until [`ToAgent::CountedFormer`].
     FormerStatus(Box<FormerStatus>),
     Answer(Box<crate::inquiry::HostAnswer>),
-    /// As [`ToAgent::Follow`] asks. A trace's note goes ahead of the answer to any roll call that came after its first record.
+    /// Retired: see [`crate::notes`].
     Notes(Notes),
     /// Follows a link's first `Hello`: the last [`ToAgent::Memo`] from any coordinator, or no bytes.
     #[serde(serialize_with = "backtrail_model::version::Since::<11>::variant")]
@@ -177,7 +177,7 @@ pub struct Hello {
     /// It has never had [`ToAgent::Rules`], and sends no offer and no record until it does, even if those are empty.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub awaits_rules: bool,
-    /// It knows [`RollCall::noted_holds`], and notes a running visit again.
+    /// Retired, and always false.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub takes_noted_holds: bool,
 }
@@ -207,7 +207,7 @@ pub struct Goodbye {
     pub status_sequence: u64,
     /// Its machine is shutting down, and nobody has said that its stock SDKs have exited.
     pub is_powering_off: bool,
-    /// Some coordinator has kept a watch in its place, by its notes. If that one dies, the host may hold late work that nobody saw.
+    /// Only an agent of 0.8.0 sets it: a coordinator has kept a watch in its place, so it may hold late work that nobody saw.
     pub was_followed: bool,
 }
 
@@ -323,7 +323,7 @@ pub struct RollCall {
     /// The host says which of these it has, and watches them all for one horizon. If no `Ask` follows a hit, or a
     /// watched trace arrives, it makes a `Late` offer. So an old round that is sent again needs nothing but its answer.
     pub asked: [Fingerprints; Class::ALL.len()],
-    /// As `asked`, and at the places after those. Only the hosts that have noted these traces are sent them.
+    /// As `asked`, and at the places after those. Only a coordinator of 0.8.0 with [notes](crate::notes) fills it.
     pub noted: [Fingerprints; Class::ALL.len()],
     /// An earlier round has asked about these, and the host's [alerts](RollAnswer::alerts) cannot answer for the time since. It
     /// says which it has, at the places after `noted`, and does not watch them a second time.
@@ -336,13 +336,13 @@ pub struct RollCall {
     pub is_last_look: bool,
     /// The pool has answered for what came before this time on its boot clock, and leaves that out. Zero for a first call.
     pub since_ms: u64,
-    /// Asks for notes just once, in [`RollAnswer::recalled`].
+    /// Retired: see [`crate::notes`].
     pub recall: Option<Box<Wanted>>,
     /// While this is set, the batches may lack fingerprints that the link has carried before. A [`Restorer`](crate::repeats::Restorer) puts them back.
     pub repeats: Option<crate::repeats::Repeats>,
     /// Retired, and always `None`.
     pub pace: Option<Pace>,
-    /// As `held`. Only the hosts that have noted these traces are sent them.
+    /// Retired, and always `None`.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub noted_holds: Option<Box<[Fingerprints; Rank::ALL.len()]>>,
 }
@@ -364,8 +364,7 @@ impl RollCall {
 pub struct Cursor {
     pub sealer: u64,
     pub next: u64,
-    /// Given while that process watches traces in the host's place. It has acted on the notes of all records from before this
-    /// time on the host's boot clock.
+    /// Retired: see [`crate::notes`].
     pub noted_until_ms: Option<u64>,
 }
 
@@ -376,8 +375,9 @@ pub struct RollAnswer {
     /// The [`Fingerprint`]s that this coordinator had it watch, and for which a record has come since the link's last answer,
     /// while the link had no subscription. An answer to an [inherited](RollCall::INHERITED) round leaves them for the next.
     pub alerts: Fingerprints,
+    /// Retired, and always empty.
     pub recalled: Fingerprints,
-    /// About how many visits the host has recorded since the link's last answer.
+    /// Retired. It is not read.
     pub visits: u32,
     /// The places, among all of [`RollCall::asked`] in order, of the traces that the host holds or remembers evicting.
     /// It leaves out those that are wholly in a stored revision, or that this link subscribes to and has been sent.
@@ -521,8 +521,7 @@ pub enum ToAgent {
     Named {
         below: u64,
     },
-    /// The agent sends [`ToCoordinator::Notes`] for these slots from now on, and for no others. The time applies to the slots
-    /// that are new to the link. A link begins with none.
+    /// Retired: see [`crate::notes`].
     Follow(Box<Wanted>),
     /// What the coordinator knows of the store, signed. The agent keeps it unread, for coordinators that start later.
     #[serde(serialize_with = "backtrail_model::version::Since::<11>::variant")]

@@ -32,8 +32,7 @@ impl Agent {
 
     fn hold_asked(&mut self, link: usize, call: &RollCall) {
         // The answer to a look can pass over a trace, and so leave it held.
-        let groups = [&call.asked, &call.noted].into_iter().filter(|_| call.since_ms == 0);
-        for (class, batch) in groups.flat_map(|group| Class::ALL.into_iter().zip(group)) {
+        for (class, batch) in Class::ALL.into_iter().zip(&call.asked).filter(|_| call.since_ms == 0) {
             for (trace, hash) in self.find_all(batch) {
                 if self.pins.get(hash).is_none() && !self.is_watched(hash) && self.pin(trace, hash, class.into(), 0) {
                     let hold = Hold { link: link as u16, until_ms: self.now.ms + HOLD_MS };

@@ -92,7 +92,8 @@ pub struct Link {
     pub standing_ms: u64,
     /// It can be sent [`ToCoordinator::Spare`].
     pub knows_spares: bool,
-    pub follower: super::notes::Follower,
+    /// Its coordinator is of 0.8.0 and runs with `--notes`, so it leaves out of its roll calls traces that this host has.
+    pub is_narrowed: bool,
     pub out: Vec<ToCoordinator>,
 }
 
@@ -381,7 +382,6 @@ impl Agent {
                 pin.revisions.late_loss.forget_offer(link);
             }
             self.reports.link_lost(link);
-            self.lose_follower(link);
             self.offer_old_running_visits();
         }
         if up || !self.links[link].has_ended {

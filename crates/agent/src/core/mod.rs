@@ -21,7 +21,6 @@ mod links;
 mod long_visits;
 mod losses;
 mod lost_entries;
-mod notes;
 mod offers;
 mod open_counts;
 mod open_visits;
@@ -218,10 +217,6 @@ pub struct Agent {
     earlier_copies: earlier_copies::EarlierCopies,
     /// The one that moved last is last. Losing one costs only a repeat of that coordinator's traces, if it dies.
     cursors: Vec<backtrail_wire::link::Cursor>,
-    /// When a cursor last said that its coordinator watches traces in this host's place.
-    followed_ms: Option<u64>,
-    /// When a link that took notes last ended.
-    lost_follower_ms: Option<u64>,
     /// When stale visits, sources and watches are next looked for.
     sweep_ms: u64,
     /// When the last sweep ran.
@@ -301,8 +296,6 @@ impl Agent {
             recent_calls: recent_calls::RecentCalls::new(pool.memory.len() / 2048, now.ms),
             losses: losses::Losses::new(key),
             cursors: Vec::new(),
-            followed_ms: None,
-            lost_follower_ms: None,
             sweep_ms: now.ms,
             swept_ms: now.ms,
             examined_ms: 0,
@@ -420,7 +413,7 @@ impl Agent {
             }
             ToAgent::Ancestry(message) => self.take_ancestry(link, *message),
             ToAgent::Question(question) => self.take_question(link, &question),
-            ToAgent::Follow(wanted) => self.follow(link, *wanted),
+            ToAgent::Follow(_) => self.links[link].is_narrowed = true,
             ToAgent::Tier(tier) => self.receive_tier(link, tier),
         }
     }
@@ -441,7 +434,6 @@ impl Agent {
         self.review_losses();
         (0..self.links.len()).for_each(|link| self.refuse_stale_triggers(link));
         self.review_pins();
-        (0..self.links.len()).for_each(|link| self.send_notes_if_due(link));
         (0..self.links.len()).for_each(|link| self.serve(link));
         self.advance_inquiries();
         self.report();
@@ -458,7 +450,7 @@ impl Agent {
         let timers = [self.pins.deadline_ms(), self.links.deadline_ms(self.now.ms), self.report_deadline_ms()];
         timers
             .into_iter()
-            .chain([self.losses.due_ms, self.searches.due_ms(), self.notes_deadline_ms(), self.relays_deadline_ms()])
+            .chain([self.losses.due_ms, self.searches.due_ms(), self.relays_deadline_ms()])
             .chain([self.suspects.deadline_ms()])
             .flatten()
             .fold(self.sweep_ms, u64::min)

@@ -170,8 +170,6 @@ impl Agent {
             self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(status.clone()));
         }
         self.send_last_rates();
-        // Only a note can show that a followed trace has late work here.
-        (0..self.links.len()).for_each(|link| self.send_notes(link));
         let is_stored = |hash| self.pins.get(hash).is_none() && matches!(self.ending(hash), Some(Ending::Stored(_)));
         let goodbye = ToCoordinator::Goodbye(Box::new(Goodbye {
             fingerprints: self.pool.fingerprints(|hash| !is_stored(hash)).into(),
@@ -180,7 +178,7 @@ impl Agent {
             sent_at_ms: now.ms,
             status_sequence: self.totals.status_sequence,
             is_powering_off,
-            was_followed: self.was_followed(),
+            was_followed: false,
         }));
         self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(goodbye.clone()));
         self.commit();
@@ -224,7 +222,7 @@ impl Agent {
             copy_ends_at_ms: self.totals.copy_ends_ms,
             lineage: self.reports.hello.lineage,
             keeps_stays: true,
-            takes_noted_holds: true,
+            takes_noted_holds: false,
             rules_serial: self.reports.rules.map(|rules| rules.fleet_serial),
             awaits_rules: self.links.awaits_rules,
         };

@@ -20,7 +20,6 @@ impl Agent {
             return self.link_down(self.now, link);
         }
         self.hold(link, &call.held);
-        call.noted_holds.iter().for_each(|batches| self.hold(link, batches));
         self.links[link].roll_calls.push(Owed::RollAnswer(call));
     }
 
@@ -51,7 +50,6 @@ impl Agent {
             answer.declined_at_ms = self.declined_ms;
         }
         answer.has_kept_accepted_watches = self.has_kept_accepted_watches();
-        self.answer_for_notes(link, call, &mut answer);
         let horizon_ms = self.settings.horizon_ms;
         let watch_ms = if is_watched || call.is_last_look { horizon_ms } else { 0 };
         let has_kept_watches = self.has_kept_watches();
@@ -61,7 +59,11 @@ impl Agent {
             self.cursors.drain(..self.cursors.len().saturating_sub(MOST_CURSORS));
         }
         let cursors = if call.round >= RollCall::INHERITED { self.cursors.clone() } else { Vec::new() };
-        let (losses, is_short_of_pins) = (self.losses(), self.is_in_a_hurry || !self.pins.has_room_to_wait());
+        let (mut losses, is_short_of_pins) = (self.losses(), self.is_in_a_hurry || !self.pins.has_room_to_wait());
+        // Such a coordinator takes the lack of a note for a "no". A drop makes it doubt this host for every trace instead.
+        if self.links[link].is_narrowed || call.recall.is_some() {
+            losses.dropped_at_ms = Some(self.now.ms);
+        }
         let answer = RollAnswer { losses, watch_ms, has_kept_watches, is_short_of_pins, cursors, ..answer };
         let answer = RollAnswer {
             unstored_at_ms: self.unstored_ms,

@@ -281,13 +281,6 @@ impl Visits {
         self.by_trace.get(&trace).is_some_and(|visits| visits.running > 0)
     }
 
-    /// The traces with a visit that had begun by then, and has not been seen to end.
-    pub fn unended_since(&self, time_ms: u64) -> impl Iterator<Item = TraceId> {
-        let is_unended = move |visit: &Visit| visit.state != State::Ended && visit.since_ms <= time_ms;
-        let all = self.by_trace.iter().filter(move |(_, it)| it.first.iter().chain(it.others.values()).any(is_unended));
-        all.map(|(&trace, _)| trace)
-    }
-
     /// Whether a visit of the trace that had begun by then is still running.
     pub fn has_run_since(&self, trace: TraceId, time_ms: u64) -> bool {
         let visits = self.by_trace.get(&trace).into_iter().flat_map(|it| it.first.iter().chain(it.others.values()));

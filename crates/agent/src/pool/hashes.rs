@@ -197,14 +197,6 @@ impl<const WIDTH: usize> Hashes<WIDTH> {
         recent.map(|number| self.get(memory, number)).filter(move |&hash| fingerprint(hash) == wanted)
     }
 
-    /// The hashes from the number `first` on that may be from `time_ms` or later.
-    pub fn since(&self, memory: &Memory, first: u64, time_ms: u64) -> impl Iterator<Item = u64> {
-        let (first, end, len) = (first.max(self.chains.first()), self.chains.end(), self.entries.per_segment());
-        let starts = (first - first % len..end).step_by(len as usize);
-        let recent = starts.filter(move |&start| memory.load(self.time_at(start)) >= time_ms);
-        recent.flat_map(move |start| start.max(first)..end.min(start + len)).map(|number| self.get(memory, number))
-    }
-
     /// If the hash is here, a time no later than that of its oldest entry. It is zero where nothing is older.
     pub fn earliest_ms(&self, memory: &Memory, hash: u64) -> Option<u64> {
         let is_match = |&number: &u64| self.entries.get(memory, number) == hash;

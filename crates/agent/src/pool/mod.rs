@@ -18,7 +18,6 @@ pub mod journal;
 pub mod log;
 mod memory;
 mod queue;
-pub mod recent;
 mod sieve;
 mod table;
 

@@ -389,7 +389,6 @@ impl Turns<'_> {
             let connections = otlp.open_connections.load(std::sync::atomic::Ordering::Relaxed);
             stop.may_leave(host, exporters.are_gone(now.ms, host.agent.exported_ms(), connections))
         };
-        let mut free_since_ms = None;
         self.until(|host, now| {
             host.drain.run_and_audit(&mut host.agent, &self::now);
             if now.ms + LEAVING_MS / 2 >= give_up_ms {
@@ -398,10 +397,7 @@ impl Turns<'_> {
             let may_leave = may_leave(host, now);
             let stays = matches!(stop, Stop::Restart) && !may_leave;
             let is_last_chance = now.ms + LAST_CHANCE_MS >= give_up_ms && host.agent.may_say_goodbye();
-            free_since_ms = free_since_ms.or(Some(now.ms)).filter(|_| may_leave);
-            let awaits_look = free_since_ms.is_some_and(|since_ms| host.agent.may_await_a_look(since_ms));
-            let is_done =
-                host.agent.counts().pins == 0 && !awaits_look && !host.agent.awaits_thresholds() || is_last_chance;
+            let is_done = host.agent.counts().pins == 0 && !host.agent.awaits_thresholds() || is_last_chance;
             let may_exit = stays || may_leave && is_done || now.ms >= give_up_ms;
             // A machine that powers off takes its open requests with it.
             if may_exit && (stop != Stop::PowerOff || may_leave) {

@@ -16,7 +16,6 @@ use backtrail_model::{Fingerprint, Sketch, Threshold, Ticket, TraceId, Trigger};
 use backtrail_span::{Template, group};
 use backtrail_wire::frame::{Codec, HEADER_LEN};
 use backtrail_wire::link::{OfferReason, Outcome, RollCall, ToAgent, ToCoordinator};
-use backtrail_wire::notes::Wanted;
 use backtrail_wire::uplink::{self, Received};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
@@ -157,9 +156,6 @@ pub struct Rolls {
     /// Fingerprints a second in roll calls, all of random traces
     #[arg(long, default_value_t = 0)]
     called: u64,
-    /// Have the agent send a note of every trace
-    #[arg(long)]
-    notes: bool,
 }
 
 /// Listens on loopback for the rest of the process's life, and answers once in each `flush` interval.
@@ -199,7 +195,7 @@ pub fn greet(socket: &mut TcpStream, codec: &mut Codec) -> std::io::Result<()> {
 
 fn serve(
     mut socket: TcpStream,
-    (flush, Rolls { called, notes }): (Duration, Rolls),
+    (flush, Rolls { called }): (Duration, Rolls),
     (heard_of, store): (&HeardOf, &HeardOf),
     mut seen: impl FnMut(Seen<'_>),
 ) -> std::io::Result<()> {
@@ -280,8 +276,6 @@ fn serve(
                 replies.extend(store.lock().unwrap().get(&epoch).map(|&sequence| ToAgent::Reported { sequence }));
                 replies.push(ToAgent::Welcome);
                 replies.extend(hello.awaits_rules.then(|| ToAgent::Rules(Arc::default())));
-                let wanted = Wanted { slots: backtrail_model::Slot::all().collect(), since_ms: u64::MAX };
-                replies.extend(notes.then(|| ToAgent::Follow(Box::new(wanted))));
             }
             Received::Message(ToCoordinator::Progress { transaction }) => {
                 heard_of.lock().unwrap().insert(epoch, transaction);

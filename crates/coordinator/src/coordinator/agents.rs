@@ -27,14 +27,8 @@ impl Coordinator {
         intake: &mut Intake,
         messages: Vec<ToCoordinator>,
     ) -> Result<(), IntakeError> {
-        self.handle_inbound(now, intake.pass(link, (self.parts.len(), &self.common.rounds.notebook.tables), messages)?);
+        self.handle_inbound(now, intake.pass(link, self.parts.len(), messages)?);
         Ok(())
-    }
-
-    /// Has it read the tables in which the links' threads file notes. Call it before any link opens.
-    pub(crate) fn reading_notes_in(mut self, tables: &crate::notes::Tables) -> Self {
-        self.common.rounds.notebook.tables = tables.clone();
-        self
     }
 
     pub(crate) fn handle_inbound(&mut self, now: Duration, Inbound { reads, messages, shares, .. }: Inbound) {
@@ -107,7 +101,7 @@ impl Coordinator {
         let Common { settings, fleet, rounds, store_clock, now, .. } = &mut self.common;
         match message {
             ToCoordinator::RollAnswer(_) | ToCoordinator::Goodbye(_) if fleet[host].is_rewound() => {}
-            ToCoordinator::RollAnswer(mut answer) => {
+            ToCoordinator::RollAnswer(answer) => {
                 fleet[host].note_answer(&answer, *now);
                 fleet[host].is_crowded = answer.is_crowded;
                 match answer.round >= RollCall::INHERITED {
@@ -115,10 +109,10 @@ impl Coordinator {
                         self.latecomers.take_answer(&fleet[host], &answer, &mut rounds.rulings, *now)
                     }
                     true => self.inherited.take_answer(fleet, &mut rounds.rulings, host, &answer, *now),
-                    false => rounds.take_answer(fleet, host, &mut answer, *now),
+                    false => rounds.take_answer(fleet, host, &answer, *now),
                 }
             }
-            ToCoordinator::Notes(notes) => rounds.take_notes(fleet, host, &notes, *now),
+            ToCoordinator::Notes(_) => {}
             ToCoordinator::Status { status, open, made_at_ms } => {
                 let (id, epoch) = (fleet[host].id, fleet[host].info.epoch);
                 let report = HostReport { host: id, epoch, status: *status, open: *open, unix_ms: 0 };

@@ -121,7 +121,6 @@ impl Coordinator {
         self.entries.tick(fleet, *now);
         self.newcomers.review(fleet, *now);
         rounds.trim(fleet, *now);
-        rounds.review_notes(fleet, settings, &self.tier, *now);
         self.inherited.tick(fleet, &mut rounds.rulings, settings.cluster_key, *now);
         self.report.settled_goodbyes.append(&mut self.inherited.settled_goodbyes);
         self.latecomers.tick(fleet, &mut rounds.rulings, settings.cluster_key, (*store_clock, *store_step), *now);

@@ -13,7 +13,6 @@ use super::clock::RemoteClock;
 use super::closing::{Alerts, Standing};
 use super::inherited::Replay;
 use super::looks::Watching;
-use super::narrowing::Scope;
 use super::unkept::Duty;
 use crate::ids::LinkId;
 use crate::time::{DEADLINE, DELIVERY, Instant, LONG_AGO, Micros, NEVER, SILENCE, STALL, millis};
@@ -46,8 +45,6 @@ pub(crate) struct Link {
     pub rounds: VecDeque<SentRound>,
     pub(super) alerts: Alerts,
     pub(super) abridger: Abridger,
-    /// Which version of the followed slots it knows.
-    pub(super) slots_version: Option<u64>,
     /// How many lost entries this coordinator had declared when it last told the host of them.
     pub losses_told: u64,
 }
@@ -60,9 +57,6 @@ pub(crate) struct SentRound {
     /// Where the pool has answered the round before: the time from which it is asked again.
     pub look_since: Option<Instant>,
     pub standing: Standing,
-    pub scope: Scope,
-    /// It asks for the host's [history](super::history), up to this version of the slots.
-    pub recalls: Option<u64>,
 }
 
 impl Link {
@@ -80,7 +74,6 @@ impl Link {
             rounds,
             alerts: Alerts::default(),
             abridger: Abridger::default(),
-            slots_version: None,
             losses_told: 0,
         }
     }
@@ -191,8 +184,6 @@ pub(crate) struct Host {
     pub(super) listed_unix_ms: u64,
     /// Its agent can be a [keeper](super::newcomers).
     pub(super) keeps_stays: bool,
-    /// As in its `Hello`.
-    pub(super) takes_noted_holds: bool,
     pub clock: RemoteClock,
     pub(super) pool_made_at_ms: u64,
     /// When this coordinator first heard of a pool with that date, which the pool is therefore older than.

@@ -20,7 +20,6 @@
 
 mod goodbyes;
 mod peers;
-mod recall;
 mod sorting;
 
 use std::collections::BTreeSet;
@@ -55,6 +54,7 @@ type Asked = [Fingerprints; Class::ALL.len()];
 struct Batch {
     sealer: u64,
     round: u64,
+    /// A coordinator of 0.8.0 named these traces only to some hosts. They are judged again, and every host is sent them.
     is_by_notes: bool,
     /// No later than its watch began.
     began_at: Instant,
@@ -139,7 +139,6 @@ pub(crate) struct Inherited {
     ruled: HashMap<(HostId, Lost), usize>,
     /// The hosts that the dead may not have heard from since then.
     away_since: HashMap<HostId, Instant>,
-    recalls: recall::Recalls,
     read_at: Instant,
     calls: u64,
     /// The traces whose late work a host may have lost, for the caller to take.
@@ -220,9 +219,7 @@ impl Inherited {
             self.rule_on_losses(&fleet[index], rulings, now);
             self.give_up_on(&fleet[index], overdue, rulings, now);
             self.judge_goodbye(&fleet[index], rulings, key, now);
-            self.rule_on_unheard_goodbye(&fleet[index], rulings, now);
             self.take_last_look(fleet, index, ended, now);
-            self.recall(fleet, index, key, now);
             let host = &fleet[index];
             let is_due = match host.replay {
                 Replay::Unasked => true,
@@ -239,7 +236,7 @@ impl Inherited {
             has_looked || host.departure.is_some()
         };
         if now - self.read_at > millis(EXPIRE_MS) && fleet.iter().all(|(_, host)| is_done(host)) {
-            (self.batches, self.looks, self.ruled, self.away_since, self.recalls) = Default::default();
+            (self.batches, self.looks, self.ruled, self.away_since) = Default::default();
         }
     }
 
@@ -321,12 +318,10 @@ impl Inherited {
             return;
         }
         let id = host.id;
-        let (first_start, last_end) = (self.batches[looks.next].began_at, self.batches[ended - 1].watched_until);
+        let first_start = self.batches[looks.next].began_at;
         if host.link.is_none() {
             // It is still owed its last look, in case it comes back.
             return self.doubt(looks.next..ended, host, None, now);
-        } else if self.awaits_notes(host, last_end) {
-            return;
         }
         let Some(kept) = self.kept_by(host, looks.next..ended, now) else { return };
         if !kept.is_empty() {
@@ -396,7 +391,6 @@ impl Inherited {
     ) {
         let host = &mut fleet[index];
         self.rule_on_losses(host, rulings, now);
-        self.take_recalled(host, answer, rulings, now);
         if let Some(looks) = self.looks.get_mut(&host.id)
             && let Some((.., next)) = looks.asked.take_if(|(_, round, _)| *round == answer.round)
         {
@@ -424,14 +418,11 @@ impl Inherited {
         if round != answer.round {
             return;
         }
-        if next == 0 {
-            self.begin_recall(host, answer, now);
-        }
         let pool_made_at = host.clock.earliest(host.pool_made_at_ms, now).instant();
         let is_missed = |batch: &Batch| {
             let has_had =
                 answer.cursors.iter().any(|cursor| cursor.sealer == batch.sealer && batch.round < cursor.next);
-            !has_had && pool_made_at <= batch.watched_until
+            (!has_had || batch.is_by_notes) && pool_made_at <= batch.watched_until
         };
         match fill(&self.batches, next, is_missed) {
             (asked, _) if asked.iter().all(Fingerprints::is_empty) => {

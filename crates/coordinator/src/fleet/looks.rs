@@ -17,7 +17,6 @@ use backtrail_model::HostId;
 use backtrail_wire::link::RollAnswer;
 
 use super::host::SentRound;
-use super::narrowing::{Proxy, Scope};
 use super::rounds::{ROUND_BYTES, Round};
 use super::unkept::Duty;
 use super::{Fleet, Host, Rounds};
@@ -55,7 +54,6 @@ pub(crate) struct Watching {
     doubted_until: u64,
     /// It has been sent the traces that the rounds before this number only watch.
     named_until: u64,
-    pub(super) proxy: Proxy,
     /// The seals of the rounds before this number were made without waiting for this pool, so none has a gap for its silence.
     pub(super) unawaited_until: u64,
     /// It may hold late work of the rounds from this one on, which is not stored yet.
@@ -78,7 +76,6 @@ impl Default for Watching {
             dropped_at_ms: None,
             doubted_until: 0,
             named_until: 0,
-            proxy: Proxy::default(),
             unawaited_until: 0,
             unstored_from: None,
             duty: Duty::Present,
@@ -100,12 +97,10 @@ impl Watching {
     pub(super) fn forget_before(&mut self, number: u64) {
         self.looks_unsent = self.looks_unsent.split_off(&number);
         self.unwatched = self.unwatched.split_off(&number);
-        self.proxy.forget_before(number);
     }
 
     pub(super) fn oldest_round(&self) -> Option<u64> {
-        let whole = self.looks_unsent.first().into_iter().chain(self.unwatched.keys().next());
-        whole.copied().chain(self.proxy.rounds().next()).min()
+        self.looks_unsent.first().into_iter().chain(self.unwatched.keys().next()).copied().min()
     }
 }
 
@@ -180,9 +175,7 @@ impl Rounds {
         if answer.watch_ms == 0 {
             watching.declined_at = now;
         }
-        let is_partial = matches!(sent.scope, Scope::Matched(_));
-        let was_unwatched =
-            is_partial || watching.unwatched.remove(&sent.number).is_some() || sent.look_since.is_none();
+        let was_unwatched = watching.unwatched.remove(&sent.number).is_some() || sent.look_since.is_none();
         if let Some(round) = self.get(sent.number) {
             // An agent of 0.7.0 says only whether it has overlooked anything in the last watch's time.
             let was_unwatched =

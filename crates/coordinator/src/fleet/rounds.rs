@@ -16,13 +16,11 @@ use backtrail_wire::link::{Cursor, HOLD_MS, RollAnswer, RollCall, ToAgent};
 
 use super::closing::{Alert, Standing};
 use super::host::SentRound;
-use super::narrowing::Scope;
 use super::repeats::RecentRounds;
 use super::unkept::TIME_TO_ANSWER;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
-use crate::notes::{Candidate, Notebook, Origin};
-use crate::rulings::{Batch, Lost, Rulings};
+use crate::rulings::{Batch, Rulings};
 use crate::settings::Settings;
 use crate::snapshot::{Cow, Private};
 use crate::time::{DELIVERY, HORIZON, Instant, LONGEST_ROUND_INTERVAL, Micros, WATCH, halved_to, millis, next_beat};
@@ -50,14 +48,6 @@ pub(crate) struct Entrant {
     pub watched: Option<TraceId>,
     /// The earlier round that named it, where this one only [closes](super::closing) that.
     pub standing: Option<u64>,
-    /// With this, [notes](crate::notes) may tell which hosts need it.
-    pub origin: Option<Origin>,
-}
-
-impl Entrant {
-    fn candidate(&self) -> Candidate {
-        Candidate { fingerprint: self.fingerprint, rank: self.rank, origin: self.origin }
-    }
 }
 
 /// A pool's word that it holds a trace of a round.
@@ -175,13 +165,6 @@ pub(crate) struct Rounds {
     pub(super) awaited_from: u64,
     pub(super) next_look_at: Instant,
     pub rulings: Private<Rulings>,
-    pub notebook: Private<Notebook>,
-    /// Hosts are asked for the notes of some slot.
-    pub(super) is_following: bool,
-    /// So many more hosts may be asked for their history before the next round.
-    pub(super) recalls_left: usize,
-    /// When the last round began that rested on histories, and so may have missed records from before their reach.
-    pub shallow_at: Option<Instant>,
     recent: Private<RecentRounds>,
     filling: Private<Vec<Entrant>>,
     unasked: Private<Option<Unasked>>,
@@ -246,7 +229,7 @@ impl Rounds {
     pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Instant, woken: &mut Vec<Ticket>) {
         let is_due = now >= std::mem::replace(&mut self.next_at, next_beat(now, Self::interval(fleet)));
         let has_waited = self.unasked.as_ref().is_some_and(|(since, ..)| now - *since >= EMPTY_ROUND_INTERVAL);
-        if is_due && (has_waited || !self.filling.is_empty() || self.notebook.wants_round()) {
+        if is_due && (has_waited || !self.filling.is_empty()) {
             self.start(fleet, now);
         }
         self.settle(fleet, now, woken);
@@ -257,13 +240,7 @@ impl Rounds {
         let (mut asked, mut held): ([Vec<_>; Class::ALL.len()], [Vec<_>; Rank::ALL.len()]) = Default::default();
         let (mut standing, mut named_in): ([Vec<_>; Class::ALL.len()], Vec<u64>) = Default::default();
         self.filling.sort_unstable_by_key(|it| (it.standing.is_some(), it.rank.class(), it.fingerprint));
-        let [named, waiting] = [true, false].map(|is_asked| {
-            let entrants = self.filling.iter().filter(|it| it.standing.is_none() && it.ticket.is_some() == is_asked);
-            Vec::from_iter(entrants.map(Entrant::candidate))
-        });
-        self.notebook.narrow(number, [&named, &waiting], fleet, now);
-        self.allow_recalls(fleet, now);
-        for Entrant { fingerprint, rank, ticket, watched, standing: named, .. } in self.filling.drain(..) {
+        for Entrant { fingerprint, rank, ticket, watched, standing: named } in self.filling.drain(..) {
             let batch = match (ticket, named) {
                 (Some(_), None) => &mut asked[rank.class() as usize],
                 (Some(_), Some(_)) => &mut standing[rank.class() as usize],
@@ -287,12 +264,7 @@ impl Rounds {
             held: held.map(|batch| Fingerprints::packed(&batch)),
             ..RollCall::default()
         };
-        let mut usual = call.clone();
-        if let Some(sheet) = self.notebook.sheet(number) {
-            (usual.asked, usual.held) = (sheet.broad.clone(), sheet.broad_held.clone());
-            self.shallow_at = sheet.basis.map(|_| now).or(self.shallow_at);
-        }
-        self.recent.add(usual, now);
+        self.recent.add(call.clone(), now);
         for &named in BTreeSet::from_iter(&named_in) {
             self.get_mut(named).into_iter().for_each(|round| round.closed_by.push(number));
         }
@@ -395,7 +367,6 @@ impl Rounds {
     /// A new pool has heard of no trace, and its rings may hold records from before it was made. So it gets every round
     /// that is still watched, and every round for which the last pool was owed a look.
     pub(super) fn rewind(&mut self, host: &mut Host, now: Instant) {
-        self.doubt_narrowed(host, Lost::Pool, now);
         host.rounds_unsent.extend(self.unvouched(host));
         host.watching = Default::default();
         (host.watching.unawaited_until, host.met_at) = (self.next_number(), Some(now));
@@ -410,8 +381,6 @@ impl Rounds {
             }
             return;
         }
-        self.follow(fleet, index, now);
-        self.look_at_matches(fleet, index, now);
         let Some(link) = &fleet[index].link else { return };
         let mut unanswered: usize = link.rounds.iter().map(|sent| sent.bytes).sum();
         while unanswered < MOST_BYTES_UNANSWERED {
@@ -439,17 +408,13 @@ impl Rounds {
                 call.asked[0] = [&round.unasked, &call.asked[0]].into_iter().flat_map(Fingerprints::to_vec).collect();
             }
             let standing = look_since.map_or_else(|| self.standing_for(host, number, now), |_| Standing::LeftOut);
-            let scope = if look_since.is_none() { self.narrow((index, host), &mut call, now) } else { Scope::Whole };
-            let noted_until_ms = host.noted_until().map(|until| host.clock.remote_us(until, now) / 1000);
-            call.cursor = Some(Cursor { sealer: self.sealer, next, noted_until_ms });
+            call.cursor = Some(Cursor { sealer: self.sealer, next, noted_until_ms: None });
             let mut bytes = ROUND_BYTES + round.fingerprint_bytes();
             match standing {
                 Standing::Sent => bytes += round.standing_bytes(),
                 Standing::Covered | Standing::LeftOut => call.standing = Default::default(),
             }
-            let recalls = first_call.and_then(|_| self.recall(host, &mut call, now));
-            self.add_noted_holds((index, host), &mut call);
-            let sent = SentRound { number, bytes, at: now, look_since, standing, scope, recalls };
+            let sent = SentRound { number, bytes, at: now, look_since, standing };
             unanswered += sent.bytes;
             if let Some(link) = &mut host.link {
                 link.rounds.push_back(sent);
@@ -479,17 +444,11 @@ impl Rounds {
         }
     }
 
-    pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &mut RollAnswer, now: Instant) {
+    pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Instant) {
         let host = &mut fleet[index];
         let Some(link) = &mut host.link else { return };
         let Some(sent) = link.rounds.pop_front_if(|sent| sent.number == answer.round) else { return };
         link.alerts.take(answer, sent, now);
-        self.notebook.count_visits(answer.visits);
-        self.take_history(host, sent, now);
-        if !self.widen((index, host), sent, answer) {
-            host.rounds_unsent.extend(self.get(sent.number).and(Some(sent.number)));
-            return self.catch_up(fleet, index, now);
-        }
         let mut hits = answer.hits.clone();
         if let Some(round) = self.get(sent.number).filter(|_| sent.standing == Standing::Covered) {
             let alerts =
@@ -512,9 +471,7 @@ impl Rounds {
                 round.watch = round.watch.min(millis(answer.watch_ms));
             }
             if let Some(tally) = &mut round.tally {
-                let has_told_all =
-                    sent.standing == Standing::Covered && host.watching.proxy.failed_at < sent.at - DELIVERY;
-                let has_nothing_new = has_told_all && hits.len() == answer.hits.len();
+                let has_nothing_new = sent.standing == Standing::Covered && hits.len() == answer.hits.len();
                 tally.hear(host.id, Answer { has_nothing_new, ..host.answer(answer.losses, now) });
             }
             if !is_look && self.rulings.awaits(host.id, answer.round) {

@@ -44,8 +44,7 @@ impl Host {
         let sent = self.link.iter().flat_map(|link| &link.rounds);
         let unanswered = sent.filter(move |it| it.look_since.is_some() || it.number < until).map(|it| it.number);
         let unsent = self.rounds_unsent.range(from..until).chain(watching.looks_unsent.range(from..)).copied();
-        let owed = unsent.chain(unanswered).chain(watching.proxy.rounds());
-        owed.filter(move |&number| number >= from && !self.is_listed_in(number))
+        unsent.chain(unanswered).filter(move |&number| number >= from && !self.is_listed_in(number))
     }
 
     /// Whether the round's seals have a gap for its silence.
@@ -99,16 +98,13 @@ impl Rounds {
     fn judge_departure(&mut self, host: &Host, departure: &Departure) -> bool {
         let Some(goodbye) = departure.farewell.as_deref() else {
             let lost = if departure.is_orderly { Lost::Goodbye } else { Lost::Host };
-            if departure.is_orderly {
-                self.doubt_narrowed(host, lost, departure.at);
-            }
             self.doubt(self.unvouched(host), host.id, &host.loss(lost, departure.at));
             return false;
         };
         let watching = &host.watching;
         let owed = BTreeSet::from_iter(host.owed_rounds(self.first).chain(watching.unwatched.keys().copied()));
         let mut held = Vec::new();
-        if !owed.is_empty() || host.may_owe_notes() || !goodbye.has_kept_watches {
+        if !owed.is_empty() || !goodbye.has_kept_watches {
             let from = owed.first().map_or(self.watched_from, |&first| first.min(self.watched_from));
             let watched = (from..self.next_number()).filter_map(|number| self.get(number)).flat_map(Round::watched);
             held.extend(watched.filter(|&(it, _)| goodbye.lists(it)).map(|(_, trace)| trace));

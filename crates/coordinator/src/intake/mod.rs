@@ -14,7 +14,6 @@ use foldhash::HashMap;
 
 pub(crate) use self::inbound::{Arrival, Contents, Inbound, Item, Places, Read, Share};
 use crate::ids::{LinkId, part_of_ticket, part_of_trace};
-use crate::notes::Tables;
 
 /// A link that defines more sources than this is closed, and starts afresh.
 const MAX_SOURCES: usize = 1 << 16;
@@ -47,13 +46,12 @@ pub(crate) struct Sorter {
 }
 
 /// What a link may decide about its agent's messages.
-pub(crate) struct Policy<'a, F> {
+pub(crate) struct Policy<F> {
     pub may_be_named: F,
     /// The link answers a ping itself, so the core need not see it.
     pub answers_ping: bool,
     /// How many parts share the traces.
     pub parts: usize,
-    pub notes: &'a Tables,
 }
 
 /// The receiving side of one link.
@@ -72,7 +70,7 @@ impl LinkIntake {
     /// a ping. After an error, close the link.
     pub(crate) fn take(
         &mut self,
-        (link, policy): (LinkId, Policy<'_, impl Fn(&str) -> bool>),
+        (link, policy): (LinkId, Policy<impl Fn(&str) -> bool>),
         (codec, input): (&mut Codec, &[u8]),
         sorter: &mut Sorter,
     ) -> Result<(usize, bool), IntakeError> {
@@ -87,7 +85,7 @@ impl LinkIntake {
             received => {
                 is_only_bulk &=
                     matches!(received, Received::Message(ToCoordinator::Source { .. }) | Received::Template(_));
-                result = self.sort(received, (policy.parts, policy.notes), &mut read, sorter);
+                result = self.sort(received, policy.parts, &mut read, sorter);
             }
         });
         let used = result.and(used.map_err(IntakeError::from));
@@ -105,7 +103,7 @@ impl LinkIntake {
     fn sort(
         &mut self,
         received: Received<'_>,
-        (parts, notes): (usize, &Tables),
+        parts: usize,
         read: &mut Read,
         sorter: &mut Sorter,
     ) -> Result<(), IntakeError> {
@@ -145,11 +143,9 @@ impl LinkIntake {
                 }
                 return Ok(());
             }
-            Received::Message(mut other) => {
-                match (&other, self.host) {
-                    (ToCoordinator::Hello(hello), _) => self.host = Some(HostId::of(&hello.info.name)),
-                    (_, Some(host)) => notes.sift(host, &mut other),
-                    (_, None) => {}
+            Received::Message(other) => {
+                if let ToCoordinator::Hello(hello) = &other {
+                    self.host = Some(HostId::of(&hello.info.name));
                 }
                 read.is_answering |= matches!(
                     other,
@@ -192,12 +188,12 @@ impl Intake {
     pub(crate) fn pass(
         &mut self,
         link: LinkId,
-        (parts, notes): (usize, &Tables),
+        parts: usize,
         mut messages: Vec<ToCoordinator>,
     ) -> Result<Inbound, IntakeError> {
         let (mut codec, mut frames, mut sorter) = (Codec::default(), Vec::new(), Sorter::default());
         self.sender.encode(&mut codec, &mut self.shared, &mut messages, &mut frames);
-        let policy = Policy { may_be_named: |_: &str| true, answers_ping: false, parts, notes };
+        let policy = Policy { may_be_named: |_: &str| true, answers_ping: false, parts };
         self.receiving.take((link, policy), (&mut codec, &frames), &mut sorter)?;
         Ok(sorter.inbound)
     }
@@ -215,7 +211,7 @@ fn spans_keep_the_source_that_their_number_had_when_they_were_sent() {
         record::Record { header, body: Body::Span(service.as_bytes()) }.append_to(&mut records);
         messages.push(ToCoordinator::Piece(backtrail_wire::link::Piece { records, ..Default::default() }));
     }
-    let inbound = Intake::default().pass(LinkId(1), (1, &Tables::default()), messages).unwrap();
+    let inbound = Intake::default().pass(LinkId(1), 1, messages).unwrap();
     let Contents { spans, bytes } = &inbound.shares[0].contents;
     let groups =
         spans.iter().flatten().map(|(_, head, places)| (&*head.origin.source().service, &bytes[places.range()][2..]));
@@ -245,7 +241,7 @@ fn spans_that_wait_while_their_link_forgets_its_templates_are_packed_as_they_wer
         messages.push(ToCoordinator::Piece(piece));
         write_field(&mut recorded, 2, Value::Bytes(&span));
     }
-    let inbound = Intake::default().pass(LinkId(1), (1, &Tables::default()), messages).unwrap();
+    let inbound = Intake::default().pass(LinkId(1), 1, messages).unwrap();
     let Contents { spans, bytes } = &inbound.shares[0].contents;
     let spans =
         spans.iter().flatten().map(|(_, head, places)| (head.clone(), bytes[places.range()].to_vec())).collect();

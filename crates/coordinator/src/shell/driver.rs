@@ -56,7 +56,6 @@ pub(super) struct Inbox {
     is_abandoned: AtomicBool,
     /// How many parts the links sort their messages for.
     pub parts: usize,
-    pub notes: crate::notes::Tables,
 }
 
 impl Inbox {

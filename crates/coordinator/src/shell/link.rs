@@ -206,7 +206,6 @@ impl Link {
             may_be_named: |name: &str| self.peer.may_be_named(name),
             answers_ping: self.owes_pong,
             parts: inbox.parts,
-            notes: &inbox.notes,
         };
         let (used, is_pinged) = self.intake.take((self.id, policy), (codec, bytes), sorter)?;
         bytes.drain(..used);

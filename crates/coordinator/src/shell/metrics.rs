@@ -15,16 +15,12 @@ use crate::trace::Stages;
 
 type Reading = fn(&Stats) -> u64;
 
-const COUNTERS: [(&str, &str, Reading); 19] = [
+const COUNTERS: [(&str, &str, Reading); 17] = [
     ("offers_total", "Offers from agents, repeats included.", |stats| stats.offers),
     ("pieces_total", "Pieces received.", |stats| stats.pieces),
     ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
     ("roll_calls_total", "Times that a trace was put on a roll call.", |stats| stats.rolled),
     ("holds_total", "Times that hosts were told to keep a waiting trace pinned.", |stats| stats.held),
-    ("notes_total", "Notes received: the fingerprints of traces that hosts have recorded.", |stats| stats.notes),
-    ("narrowed_total", "Times that a roll call named a trace only to the hosts that had noted it.", |stats| {
-        stats.narrowed
-    }),
     ("suspects_total", "Stock spans whose ancestors were to be looked at, probes included.", |stats| stats.suspects),
     ("wide_looks_total", "Times that every host was asked for such a span's ancestors.", |stats| stats.wide_looks),
     (
@@ -42,13 +38,12 @@ const COUNTERS: [(&str, &str, Reading); 19] = [
     ("spares_total", "Traces dropped because another coordinator had them too.", |stats| stats.spares),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];
-const GAUGES: [(&str, &str, Reading); 20] = [
+const GAUGES: [(&str, &str, Reading); 19] = [
     ("traces", "Traces being collected, or waiting their turn.", |stats| stats.traces),
     ("backlog", "Traces that wait their turn, pinned on their hosts.", |stats| stats.backlog),
     ("inherited", "A dead coordinator's traces that wait until they are due.", |stats| stats.inherited),
     ("settling", "Finished traces that wait only for a stock SDK's export.", |stats| stats.settling),
     ("held_bytes", "Memory of the spans that the store has not acknowledged.", |stats| stats.held_bytes),
-    ("notes_bytes", "Memory of the notes, and of the watches that are kept by them.", |stats| stats.notes_bytes),
     ("agents", "Agents with a link.", |stats| stats.links),
     ("round_trip_microseconds", "The median time from asking a host to reading its answer.", |stats| {
         stats.round_trip_us

@@ -29,7 +29,7 @@ use self::lanes::Lanes;
 use self::strain::Strain;
 use self::workers::Workers;
 use crate::ids::MOST_PARTS;
-use crate::{Coordinator, Following, LinkId, RouteList, Settings};
+use crate::{Coordinator, LinkId, RouteList, Settings};
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "coordinator")]
@@ -68,9 +68,6 @@ pub struct Config {
     /// replies then skips the roll call, and no other host watches it. If that is untrue, a partial trace can look complete.
     #[arg(long, env = "BACKTRAIL_ALL_CALLS_DIRECT")]
     pub all_calls_direct: bool,
-    /// When hosts send a keyed hash of every trace ID, so that roll calls name a trace only to its own hosts.
-    #[arg(long, env = "BACKTRAIL_NOTES", value_enum, default_value_t)]
-    pub notes: Following,
     #[command(flatten)]
     pub merger: MergerConfig,
 }
@@ -170,13 +167,11 @@ async fn serve(config: &Config, node: Node, shutdown: &CancellationToken) -> any
         export_delay: config.export_delay,
         routes: config.routes.iter().flat_map(|list| list.0.clone()).collect(),
         all_calls_direct: config.all_calls_direct,
-        notes: config.notes,
         merger: config.merger,
         parts,
         lends_parts,
         ..Settings::default()
-    })
-    .reading_notes_in(&inbox.notes);
+    });
     let workers = Workers::start(if lends_parts { parts } else { 0 }, &inbox, &mut strain)?;
     let stop_driver = shutdown.child_token();
     let driver = Driver::new(core, Arc::clone(&inbox), lanes.clone(), store, node, stop_driver.clone());

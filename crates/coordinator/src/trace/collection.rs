@@ -94,8 +94,6 @@ pub(crate) struct Evidence {
     /// While it has any piece, `facts` is empty, and `digest` and the spool lack that piece.
     pub(super) unread: Unread,
     pub(super) facts: Facts,
-    /// The host of the request's root, if a piece that was left unread had that.
-    pub(super) unread_root: Option<HostId>,
     /// The facts' weight when they were last tidied.
     pub(super) weight: u64,
     /// A host that has evicted stored records has sent newer ones, so its counts need not have grown.

@@ -201,7 +201,6 @@ impl Finished {
             ticket: Some(ticket),
             watched: Some(self.trace),
             standing: self.rolls.named,
-            origin: None,
         }));
         self.rolls.enter(self.rolls.named, common);
         self.stage = Stage::Closing(common.now);

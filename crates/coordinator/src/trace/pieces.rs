@@ -1,13 +1,12 @@
 //! Taking in a host's piece: its facts, its dates and its spans.
 
-use backtrail_model::trail::first_visit_id;
-use backtrail_model::{Crumb, HostId, TraceId};
+use backtrail_model::{Crumb, TraceId};
 use backtrail_proof::{Call, Facts, Visit, VisitId};
 use backtrail_wire::facts::{self, Crumbs};
 use backtrail_wire::uplink::Label;
 use smallvec::SmallVec;
 
-use super::collection::{Collection, Evidence};
+use super::collection::Collection;
 use super::skeleton::Base;
 use super::spool::CHUNK_BYTES;
 use super::walk::is_plain;
@@ -32,18 +31,6 @@ impl Leads {
     fn dialled(calls: &[Call], fleet: &Fleet) -> SmallVec<[HostIndex; 4]> {
         let unanswered = calls.iter().filter(|call| call.reply.is_none_or(|reply| reply.replier.is_none()));
         unanswered.filter_map(|call| fleet.dialled_by(call.sent.as_ref()?)).collect()
-    }
-}
-
-/// The host of the root that made the trace's ID.
-fn root_host(visits: &[Visit], trace: TraceId) -> Option<HostId> {
-    let is_root = |visit: &&Visit| visit.begin.is_some_and(|begin| begin.parent_span == 0 && !begin.is_receipt);
-    visits.iter().find(|visit| visit.id.id == first_visit_id(trace)).filter(is_root).map(|root| root.id.host)
-}
-
-impl Evidence {
-    pub(super) fn root_host(&self, trace: TraceId) -> Option<HostId> {
-        self.unread_root.or_else(|| root_host(&self.facts.visits, trace))
     }
 }
 
@@ -135,7 +122,6 @@ impl Collection {
         if facts.calls.len() > 1 {
             self.walk.fetch_room();
         }
-        self.evidence.unread_root = evidence.unread_root.or_else(|| root_host(&facts.visits, self.trace));
         let dialled = Leads::dialled(&facts.calls, fleet);
         self.keep_unread(from, piece, delivered, shared);
         self.phase.end_rest_if(|_| true);

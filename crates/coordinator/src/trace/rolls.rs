@@ -1,8 +1,7 @@
 //! The rounds that one trace has been put to the fleet in, and which of their tallies its verdict rests on.
 
-use backtrail_model::trail::began_inside;
-use backtrail_model::{Rank, Slot};
-use backtrail_proof::{Obligation, RollCall, Verdict};
+use backtrail_model::Rank;
+use backtrail_proof::RollCall;
 
 use super::collection::Collection;
 use super::dates::Dates;
@@ -10,16 +9,12 @@ use super::timer::{Alarm, Timer};
 use super::{Common, Effect, Shared};
 use crate::admission::HOLD_AFTER;
 use crate::fleet::{Entrant, Fleet, Footing, Host, Round, Rounds};
-use crate::notes::{Origin, REACH};
 use crate::time::{
-    DEADLINE, DELIVERY, HORIZON, Instant, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, Micros, NEVER, SILENCE,
-    WALK_LIMIT, millis,
+    DEADLINE, Instant, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, Micros, SILENCE, WALK_LIMIT, millis,
 };
 
 /// The most that a new link can hold a seal past its deadline: a prompt answer's 250 ms, and a tick to read it.
 const OVERTIME: Micros = millis(270);
-/// A root whose own stamps are useless is dated by its arrival at the agent. This covers its wait in a ring or a spool.
-const DATING_SLACK: Micros = millis(1000);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rolls {
@@ -35,10 +30,6 @@ pub(crate) struct Rolls {
     is_held: bool,
     /// When the next hold is due.
     pub hold_at: Instant,
-    /// It may have records from before the [`REACH`] of notes, so every host must be asked.
-    may_be_old: bool,
-    /// Each round that has named it after this time has asked every host.
-    wide_after: Instant,
 }
 
 /// What the roll calls have shown so far.
@@ -58,16 +49,7 @@ impl Roll<'_> {
 
 impl Rolls {
     pub(super) fn new(is_held: bool, hold_at: Instant) -> Self {
-        Self {
-            last: None,
-            before: None,
-            named: None,
-            is_watched: false,
-            is_held,
-            hold_at,
-            may_be_old: false,
-            wide_after: NEVER,
-        }
+        Self { last: None, before: None, named: None, is_watched: false, is_held, hold_at }
     }
 
     pub(super) fn assert_invariants(&self) {
@@ -87,16 +69,6 @@ impl Rolls {
     /// What a search rests on that has reached the round which was called at that time.
     pub(super) fn footing(&self, tallied_at: Instant, common: &Common) -> Footing {
         Footing { as_of: self.named_before(tallied_at, common).map_or(tallied_at, |named| named.asked_at), tallied_at }
-    }
-
-    /// Whether the round that named the trace at that time may have left out hosts with only older records than notes reach.
-    fn may_be_narrowed(&self, named_at: Instant, common: &Common) -> bool {
-        common.rounds.shallow_at >= Some(named_at) && named_at <= self.wide_after
-    }
-
-    /// Such a round counts for nothing, since a stored search would take its silence for each host's word.
-    fn is_too_shallow(&self, named_at: Instant, common: &Common) -> bool {
-        self.may_be_old && self.may_be_narrowed(named_at, common)
     }
 
     /// Enters the next round: as the closing round of `standing`, or else by name.
@@ -129,18 +101,9 @@ impl Collection {
         if self.rolls.last == Some(shared.rounds.next_number()) {
             return;
         }
-        self.rolls.may_be_old |= self.base.is_some()
-            || self.is_only_judged_again()
-            || !self.triggers.manual.is_empty()
-            || self.dates.born_at.instant() - DELIVERY < shared.now - REACH;
         let standing = self.round_to_stand_on(shared.common());
         self.rolls.enter(standing, shared.common());
         self.rolls.is_watched = !self.is_only_judged_again();
-        if self.rolls.may_be_old && standing.is_none() {
-            self.rolls.wide_after = self.rolls.wide_after.min(shared.now);
-        }
-        let origin = || Origin { slot: Slot::of(self.trace), unborn_at: self.unborn_at(shared.common()) };
-        let origin = (!self.rolls.may_be_old).then(origin);
         shared.defer(Effect::Roll(Entrant {
             fingerprint: shared.settings.cluster_key.fingerprint(self.trace),
             // Late work never takes the place of a trace that has no revision yet.
@@ -148,37 +111,8 @@ impl Collection {
             ticket: Some(self.attempt.ticket),
             watched: self.rolls.is_watched.then_some(self.trace),
             standing,
-            origin,
         }));
         shared.stats.rolled += u64::from(standing.is_none());
-    }
-
-    /// Gives up a roll call that notes may have narrowed, if the verdict needs more of the past than they reach. The next one
-    /// asks every host. Returns whether it has.
-    pub(super) fn widen_if_old(&mut self, verdict: &Verdict, tally: Option<&RollCall>, common: &Common) -> bool {
-        let Some(asked_at) = tally.map(RollCall::asked_at) else { return false };
-        let named_at = self.rolls.named_before(asked_at, common).map_or(asked_at, |named| named.asked_at);
-        self.rolls.may_be_old |= self.rolls.may_be_narrowed(named_at, common)
-            && !verdict.needs_nothing_before(named_at - REACH)
-            && !self.awaits_exported_start(verdict, common);
-        self.rolls.is_too_shallow(named_at, common)
-    }
-
-    /// A stock SDK's entry is usually exported after the first verdict, which then names what is missing and waits for it.
-    fn awaits_exported_start(&self, verdict: &Verdict, common: &Common) -> bool {
-        use Obligation::{Caller, Entry, Named, UnknownCaller};
-        (self.base.is_none() && self.phase.last_call().is_none())
-            && common.now < self.dates.fired_at + common.fleet.export_delay()
-            && verdict.open.iter().any(|open| matches!(open, Entry | Caller(_) | UnknownCaller(_) | Named(_)))
-    }
-
-    /// A time before which no host can have had a record of the trace: the start of the root that made its ID.
-    /// Only a sound clock dates that. A stock SDK's spans may be of any age.
-    fn unborn_at(&self, Common { fleet, now, .. }: &Common) -> Option<Instant> {
-        let host = fleet.get(self.evidence.root_host(self.trace)?).filter(|host| !host.info.uncounted)?;
-        let is_dated = began_inside(self.trace) && self.base.is_none() && self.evidence.facts.loose().next().is_none();
-        host.clock.wall_us(*now - HORIZON, *now).filter(|_| is_dated)?;
-        Some(self.dates.born_at.instant() - DATING_SLACK)
     }
 
     /// The round that named the trace, if the next one need only close it: nothing has been recorded since, so its watch
@@ -188,8 +122,7 @@ impl Collection {
         let recorded_at = self.dates.last_records.map_or(LONG_AGO, |(at, _)| at.instant());
         let changed_at = self.dates.changed_at.max(recorded_at).max(self.stored_search_ends());
         let is_fresh = common.now - round.asked_at < DEADLINE && changed_at <= round.asked_at;
-        let is_usable = is_fresh && !self.rolls.is_too_shallow(round.asked_at, common);
-        self.rolls.named.filter(|_| is_usable && self.rolls.is_watched != self.is_only_judged_again())
+        self.rolls.named.filter(|_| is_fresh && self.rolls.is_watched != self.is_only_judged_again())
     }
 
     pub(super) fn stored_search_ends(&self) -> Instant {
@@ -230,10 +163,7 @@ impl Collection {
         let (Rolls { last, before, .. }, must_cover) = (self.rolls, self.must_cover());
         // Another coordinator's revision may have overtaken a roll call, whose answers then clear none of its doubts.
         let named_at = |round: &Round| self.rolls.named_before(round.asked_at, common).unwrap_or(round).asked_at;
-        let is_sound = |round: &&Round| {
-            !self.rolls.is_too_shallow(named_at(round), common)
-                && !common.fleet.currency.refutes(self.rolls.footing(round.asked_at, common))
-        };
+        let is_sound = |round: &&Round| !common.fleet.currency.refutes(self.rolls.footing(round.asked_at, common));
         let settled = |number: Option<u64>| {
             let round = common.rounds.get(number?).filter(is_sound);
             round.filter(|round| round.is_settled && named_at(round) >= self.stored_search_ends())

@@ -399,7 +399,7 @@ impl Collection {
             stored_by: self.triggers.stored_by(),
             as_of_unix_us,
             watched_until_unix_us: as_of_unix_us + (watch + WATCH_EXTRA).0 as u64,
-            round: self.rolls.named.map(|number| common.rounds.as_sealed(number)),
+            round: self.rolls.named,
             filing: Filing::default(),
             skeleton,
         });

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use backtrail_model::version::Version;
-use backtrail_model::{Crumb, HostId, Rank, Refusal, Slot, TraceId, TriggerId};
+use backtrail_model::{Crumb, HostId, Rank, Refusal, TraceId, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{ManualOutcome, StoreRequest};
 
 use crate::admission::RENEW_HOLDS_EVERY;
 use crate::fleet::{Entrant, Fleet, Footing, RemoteClock, Revisit, Rounds};
 use crate::ids::HostIndex;
-use crate::notes::Origin;
 use crate::routes::Routes;
 use crate::rulings::{Concerned, Silent};
 use crate::settings::Settings;
@@ -119,14 +118,7 @@ impl<'a> Shared<'a> {
     /// request that is still running.
     pub(crate) fn hold(&mut self, trace: TraceId, rank: Rank, fired_at: Instant) -> Instant {
         let fingerprint = self.settings.cluster_key.fingerprint(trace);
-        self.defer(Effect::Roll(Entrant {
-            fingerprint,
-            rank,
-            ticket: None,
-            watched: None,
-            standing: None,
-            origin: Some(Origin { slot: Slot::of(trace), unborn_at: None }),
-        }));
+        self.defer(Effect::Roll(Entrant { fingerprint, rank, ticket: None, watched: None, standing: None }));
         self.stats.held += 1;
         next_beat(self.now + (8 * (self.now - fired_at)).min(RENEW_HOLDS_EVERY), LONGEST_ROUND_INTERVAL)
     }

@@ -75,7 +75,7 @@ impl Collection {
     }
 
     /// Judges the trace, and gives up its wait for a first export if there is no room for that.
-    pub(super) fn examine<'a>(&mut self, mut roll: Roll<'a>, shared: &mut Shared) -> Judged<'a> {
+    pub(super) fn examine<'a>(&mut self, roll: Roll<'a>, shared: &mut Shared) -> Judged<'a> {
         let common = shared.common();
         shared.stats.verdicts += 1;
         if self.evidence.stock_entry_at.is_none() && self.evidence.facts.has_stock_entry() {
@@ -83,11 +83,7 @@ impl Collection {
             let (mut digest, born_at) = (self.evidence.digest.clone(), self.dates.born_at.instant());
             self.evidence.stock_entry_at = super::clocks::earliest_start(digest.merged(), born_at, common);
         }
-        let mut verdict = self.judge(roll.tally, common);
-        if self.widen_if_old(&verdict, roll.tally, common) {
-            roll.tally = None;
-            verdict = self.judge(None, common);
-        }
+        let verdict = self.judge(roll.tally, common);
         let mut wait_ends = self.export_wait_ends(common).filter(|_| self.may_lack_an_export(&verdict));
         if wait_ends > Some(common.now)
             && roll.tally.is_some()

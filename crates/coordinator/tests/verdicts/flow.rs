@@ -227,7 +227,7 @@ fn a_part_reads_and_begins_a_bounded_number_of_traces_in_one_turn() {
 #[test]
 fn a_host_that_is_only_crowded_keeps_its_traces_wait_for_a_first_export() {
     let mut rig = Rig::on_defaults(4);
-    rig.hosts.iter_mut().for_each(|host| (host.is_crowded, host.visits_in_an_answer) = (true, u32::MAX));
+    rig.hosts.iter_mut().for_each(|host| host.is_crowded = true);
     rig.pair(Via::Direct);
     assert_eq!(rig.collect(0, 7_000), ["2 spans"]);
 }

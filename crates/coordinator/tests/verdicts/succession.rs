@@ -1,6 +1,6 @@
 //! Who gets the traces that a dead coordinator told the fleet to watch.
 
-use backtrail_model::{Class, HostId, HostStatus};
+use backtrail_model::{Class, HostId, HostStatus, Watch};
 use backtrail_wire::link::ToCoordinator;
 
 use crate::rig::{Rig, Via};
@@ -32,6 +32,17 @@ fn only_the_hosts_that_missed_the_round_are_sent_it_and_only_once() {
     assert_eq!(heard(&mut rig), [0, 0, 1, 1]);
     rig.describe(2, |_| {});
     assert_eq!(heard(&mut rig), [0, 0, 1, 1]);
+}
+
+#[test]
+fn a_trace_that_a_coordinator_of_0_8_0_watched_by_notes_is_sent_to_every_host() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Queue);
+    assert_eq!(rig.collect(0, 2500), ["2 spans"]);
+    rig.revisions[0].1.round.iter_mut().for_each(|round| *round |= Watch::BY_NOTES);
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    assert_eq!(heard(&mut rig), [1, 1, 1, 1]);
 }
 
 #[test]

@@ -69,7 +69,6 @@ pub struct Schedule {
     pub topology: Topology,
     pub streams: Vec<Stream>,
     seed: u64,
-    marked_ids: bool,
     cast: Cast,
     share: Share,
     is_own: Vec<bool>,
@@ -81,16 +80,12 @@ impl Schedule {
     pub fn new(hosts: u32, seed: u64, streams: Vec<Stream>) -> Self {
         let (topology, share) = (Topology::new(hosts), Share { hosts: (0..hosts).collect(), untracked: Some((0, 1)) });
         let (is_own, rota, exits) = (vec![true; hosts as usize], Rota::default(), Vec::new());
-        Self { cast: topology.cast(), topology, streams, seed, marked_ids: false, share, is_own, rota, exits }
+        Self { cast: topology.cast(), topology, streams, seed, share, is_own, rota, exits }
     }
 
     pub fn with_absences(self, absences: &[Absence]) -> Self {
         let exits = absences.iter().filter_map(|absence| Some((absence.host, absence.exit_us()?))).collect();
         Self { rota: Rota::new(absences), exits, ..self }
-    }
-
-    pub fn with_marked_ids(self, marked_ids: bool) -> Self {
-        Self { marked_ids, ..self }
     }
 
     pub fn with_share(self, share: Share) -> Self {
@@ -101,15 +96,14 @@ impl Schedule {
     /// IDs as applications really make them: 64 bits padded with zeros, a clock and a counter, or random.
     pub fn trace(&self, key: Key) -> TraceId {
         let run = mix(self.seed, 0);
-        let form = if self.marked_ids { 3 } else { mix(run, key.bits()) % 4 };
+        let form = mix(run, key.bits()) % 4;
         let (high, low) = match form {
             0 => (0, key.bits() | (run | 1) << 48),
             1 => ((0x6b00_0000 + key.index() / 4096) << 32 | run >> 32, key.bits()),
             2 => (key.bits(), run | 1),
             _ => (mix(!run, key.bits()), mix(run, !key.bits())),
         };
-        let id = (u128::from(high) << 64 | u128::from(low)).into();
-        if self.marked_ids { backtrail_model::trail::mark_trace_id(id) } else { id }
+        (u128::from(high) << 64 | u128::from(low)).into()
     }
 
     /// Only that host's machine has its ring. A whole request is dear to plan, and most gateways need no stand-in.

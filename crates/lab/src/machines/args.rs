@@ -104,10 +104,6 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 1_000_000)]
     pub giant_spans: u32,
 
-    /// Give every request a marked ID, as an SDK does at a root. Notes serve those with no history
-    #[arg(long)]
-    pub marked_ids: bool,
-
     /// Decides the traffic [default: the start time]
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,

@@ -72,7 +72,6 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
     let setting = Setting {
         scenario: programme.scenario.name.into(),
         seed: part.script.seed,
-        marked_ids: part.script.marked_ids,
         seconds: programme.size.seconds,
         hosts: args.hosts,
         coordinators: args.coordinators as usize,

@@ -76,7 +76,6 @@ pub async fn run(args: Args) -> Result<bool> {
     let players = layout.machines(Role::Agent);
     let script = Script {
         seed,
-        marked_ids: args.marked_ids,
         streams: programme.streams.clone(),
         absences: programme.changes.absences.clone(),
         placement: layout.placement.clone(),

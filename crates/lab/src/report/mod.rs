@@ -36,7 +36,6 @@ const SIZES: [(&str, u32); 4] = [
 pub struct Setting {
     pub scenario: String,
     pub seed: u64,
-    pub marked_ids: bool,
     pub seconds: f64,
     pub hosts: u32,
     pub coordinators: usize,

@@ -99,10 +99,6 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     upgrade_to: Option<PathBuf>,
 
-    /// Give every request a marked ID, as an SDK does at a root. Notes serve those with no history
-    #[arg(long)]
-    marked_ids: bool,
-
     /// Decides the traffic [default: a fresh one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -224,7 +220,6 @@ impl<'a> Run<'a> {
             None => scenario.pool_size_for(&(scenario.streams)(&size), size.hosts, POOLS_BUDGET)?,
         };
         let setting = Setting {
-            marked_ids: args.marked_ids,
             scenario: scenario.name.into(),
             seed: args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             seconds: size.seconds,
@@ -327,7 +322,6 @@ impl<'a> Run<'a> {
         let peak_rps = Stream::peak_per_s(&streams);
         let script = Script {
             seed: self.setting.seed,
-            marked_ids: self.setting.marked_ids,
             streams,
             absences: self.scenario.changes_at(&self.size).absences,
             placement: (0..self.size.hosts).map(place).collect(),

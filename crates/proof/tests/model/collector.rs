@@ -25,8 +25,6 @@ pub type PoolLosses = [u8; HOSTS];
 pub enum Input {
     Piece(usize, Piece, PoolLosses),
     Ask(Instant),
-    /// That roll call leaves out hosts whose records are all from before this time.
-    Reach(Instant),
     /// A roll call in which the trace only stands.
     Close(Instant),
     Answer {
@@ -36,8 +34,6 @@ pub enum Input {
         is_unpinned: bool,
         has_nothing_new: bool,
     },
-    /// A host has forgotten a trace that it noted, and whose last record was of this time.
-    Forgot(usize, u8),
     /// Stores a revision, and starts a new collection that has yet to read it.
     Seal,
     ReadStore,
@@ -65,7 +61,6 @@ pub struct Collector {
     now: Instant,
     pub roll: Option<RollCall>,
     named: Option<RollCall>,
-    reach: Option<Instant>,
     stored: Stored,
     /// The hosts of which the store is known to have a piece.
     is_stored: [bool; HOSTS],
@@ -97,16 +92,10 @@ impl Collector {
             now: Instant::START,
             roll: None,
             named: None,
-            reach: None,
             stored: Stored { born_at: TRIGGERED_AT, ..Stored::default() },
             is_stored: [false; HOSTS],
             is_unpinned: [false; HOSTS],
         }
-    }
-
-    /// When its oldest record was written, and whether the request's root is among its records.
-    pub fn birth(&self) -> (Instant, bool) {
-        (self.born_at, self.facts.visits.iter().any(|visit| visit.begin.is_some_and(|begin| begin.parent_span == 0)))
     }
 
     pub fn judge(&self, request: &Request, bug: Option<Bug>) -> Verdict {
@@ -130,11 +119,7 @@ impl Collector {
             all_calls_direct: request.all_calls_direct,
             is_off_route: &is_off_route,
         };
-        let verdict = case.judge(self.leads.iter());
-        match self.reach.is_none_or(|reach| verdict.needs_nothing_before(reach)) {
-            true => verdict,
-            false => Case { roll: None, named: None, ..case }.judge(self.leads.iter()),
-        }
+        case.judge(self.leads.iter())
     }
 
     pub fn take(&mut self, input: Input, request: &Request, bug: Option<Bug>) {
@@ -142,11 +127,9 @@ impl Collector {
             Input::Piece(host, piece, pool_losses) => self.take_piece(host, piece, pool_losses, request, bug),
             Input::Ask(at) | Input::Close(at) => {
                 self.named = self.roll.take().filter(|_| input == Input::Close(at));
-                self.reach = self.reach.filter(|_| self.named.is_some());
                 let roster = (0..HOSTS - usize::from(bug == Some(Bug::RosterLacksAHost))).map(host_id);
                 (self.roll, self.now) = (Some(RollCall::new(at, roster)), at + Micros(1));
             }
-            Input::Reach(reach) => self.reach = Some(reach),
             Input::Answer { host, losses, is_hit, is_unpinned, has_nothing_new } => {
                 if is_hit && bug != Some(Bug::AnswerHidesRecords) {
                     self.is_unpinned[host] |= is_unpinned;
@@ -172,10 +155,6 @@ impl Collector {
                     has_stock_sdk: request.stock_host == Some(host) && bug != Some(Bug::AnswerHidesStockSdk),
                 };
                 self.roll.as_mut().expect("it was asked").hear(host_id(host), answer);
-            }
-            Input::Forgot(host, at) => {
-                let tallies = self.roll.iter_mut().chain(&mut self.named);
-                tallies.for_each(|tally| tally.hear_of_forgetting(host_id(host), Instant(at.into())));
             }
             Input::Seal => self.seal(request, bug),
             Input::ReadStore => self.read_store(),

@@ -3,7 +3,6 @@
 use backtrail_proof::Instant;
 
 use crate::Bug;
-use crate::notes::Note;
 use crate::request::{Op, Records, Request, moment};
 
 /// The part of a host's state that its answer to a roll call reports.
@@ -44,7 +43,6 @@ pub struct Host {
     pub is_covered: bool,
     /// A record has come since then.
     pub has_alert: bool,
-    pub note: Note,
 }
 
 impl Host {
@@ -69,10 +67,7 @@ impl Host {
         self.evicted |= if self.is_stored { 0 } else { records };
     }
 
-    pub fn forget(&mut self, request: &Request, bug: Option<Bug>) {
-        if self.held == 0 && std::mem::take(&mut self.note.is_owed) {
-            self.note.has_failed = bug != Some(Bug::ForgottenNoteIsUntold);
-        }
+    pub fn forget(&mut self, request: &Request) {
         let newest = request.list(std::mem::take(&mut self.evicted)).last();
         self.losses.forgot_at = newest.map(|record| moment(record.step).0 as u8);
     }
@@ -81,8 +76,6 @@ impl Host {
     pub fn reconnect(&mut self, bug: Option<Bug>) {
         (self.sent, self.has_told_eviction) = (0, false);
         (self.is_covered, self.has_alert) = (self.is_covered && bug == Some(Bug::NewLinkStaysCovered), false);
-        self.note.is_owed &= bug != Some(Bug::NewLinkReplaysNothing);
-        self.note.is_left_out = false;
         self.stream += u8::from(bug != Some(Bug::RepeatKeepsItsStream));
     }
 

@@ -8,7 +8,6 @@
 
 mod collector;
 mod hosts;
-mod notes;
 mod properties;
 mod request;
 mod world;
@@ -30,10 +29,6 @@ struct Scope {
     revisions: u8,
     /// A revision's second roll call only closes its first.
     closes: bool,
-    /// The coordinator may begin to follow the trace's slot at any moment.
-    follows: bool,
-    /// It may also recall hosts' histories, hold the trace, and let its oldest notes expire.
-    recalls: bool,
 }
 
 /// A false witness, which the check must notice.
@@ -62,62 +57,17 @@ enum Bug {
     AlertIsLost,
     NewLinkStaysCovered,
     AlertingHostMayForget,
-    UnfollowedSlotIsNarrowed,
-    OlderTraceIsNarrowed,
-    UndatedTraceIsNarrowed,
-    IndexHidesItsDrop,
-    AgedNoteIsLost,
-    UnrecalledHostIsLeftOut,
-    HistoryLacksEvictions,
-    HistoryOutlivesAnOutage,
-    OldTraceIsHeldNarrowly,
-    HoldIgnoresNotes,
-    HoldTrustsLaterHistory,
-    ReachIsIgnored,
-    LateNoteIsNoHit,
-    NoteCountsAsPin,
-    NewLinkReplaysNothing,
-    ForgottenNoteIsUntold,
     EvictedClaimCountsAsPin,
 }
 
 /// No limit, and so no count that would tell equal states apart.
 const ANY: u8 = 9;
-const ONE_REVISION: Scope = Scope {
-    faults: 1,
-    silences: ANY,
-    overlaps: ANY,
-    roll_calls: 1,
-    revisions: 1,
-    closes: false,
-    follows: false,
-    recalls: false,
-};
-const TWO_REVISIONS: Scope = Scope {
-    faults: 1,
-    silences: 1,
-    overlaps: 1,
-    roll_calls: 1,
-    revisions: 2,
-    closes: false,
-    follows: false,
-    recalls: false,
-};
+const ONE_REVISION: Scope =
+    Scope { faults: 1, silences: ANY, overlaps: ANY, roll_calls: 1, revisions: 1, closes: false };
+const TWO_REVISIONS: Scope = Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 1, revisions: 2, closes: false };
 /// No answer is late, and the request moves only between collections.
 const IN_TURN: Scope = Scope { silences: 0, overlaps: 0, ..TWO_REVISIONS };
-const CLOSING: Scope = Scope {
-    faults: 1,
-    silences: 1,
-    overlaps: 1,
-    roll_calls: 2,
-    revisions: 1,
-    closes: true,
-    follows: false,
-    recalls: false,
-};
-const NOTES: Scope = Scope { follows: true, roll_calls: 1, closes: false, ..CLOSING };
-const HISTORY: Scope = Scope { recalls: true, silences: 0, overlaps: 0, ..NOTES };
-const CLOSING_NOTES: Scope = Scope { follows: true, silences: 0, ..CLOSING };
+const CLOSING: Scope = Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 2, revisions: 1, closes: true };
 
 fn check(requests: Vec<Request>, scope: Scope) {
     let mut violations = Vec::new();
@@ -141,7 +91,7 @@ fn every_request_gets_true_verdicts_in_any_order() {
         let Some(&[faults, silences, overlaps, roll_calls @ 1..=2, revisions @ 1..=3]) = numbers.as_deref() else {
             panic!("the scope is faults, silences, overlaps, roll calls (1 or 2) and revisions (1 to 3): 1,1,1,1,2");
         };
-        Scope { faults, silences, overlaps, roll_calls, revisions, closes: false, follows: false, recalls: false }
+        Scope { faults, silences, overlaps, roll_calls, revisions, closes: false }
     });
     check(Request::all(), scope);
 }
@@ -181,17 +131,6 @@ fn a_closing_roll_call_gives_true_verdicts() {
 }
 
 #[test]
-fn a_narrowed_roll_call_gives_true_verdicts() {
-    check(["retry", "client's retry", "late mirror that calls on"].map(Request::named).into(), NOTES);
-    check(vec![Request::named("redelivery")], CLOSING_NOTES);
-}
-
-#[test]
-fn a_roll_call_that_is_narrowed_by_history_gives_true_verdicts() {
-    check(vec![Request::named("client's retry")], HISTORY);
-}
-
-#[test]
 fn each_false_witness_is_caught() {
     let planted = [
         (Bug::OutsideParentIsIgnored, "client's retry", ONE_REVISION),
@@ -218,22 +157,6 @@ fn each_false_witness_is_caught() {
         (Bug::AlertIsLost, "redelivery", CLOSING),
         (Bug::NewLinkStaysCovered, "redelivery", CLOSING),
         (Bug::AlertingHostMayForget, "redelivery", CLOSING),
-        (Bug::UnfollowedSlotIsNarrowed, "retry", NOTES),
-        (Bug::OlderTraceIsNarrowed, "retry", NOTES),
-        (Bug::UndatedTraceIsNarrowed, "client's retry", NOTES),
-        (Bug::IndexHidesItsDrop, "retry", NOTES),
-        (Bug::AgedNoteIsLost, "client's retry", HISTORY),
-        (Bug::UnrecalledHostIsLeftOut, "client's retry", HISTORY),
-        (Bug::HistoryLacksEvictions, "client's retry", HISTORY),
-        (Bug::HistoryOutlivesAnOutage, "client's retry", HISTORY),
-        (Bug::OldTraceIsHeldNarrowly, "client's retry", HISTORY),
-        (Bug::HoldIgnoresNotes, "client's retry", HISTORY),
-        (Bug::HoldTrustsLaterHistory, "client's retry", HISTORY),
-        (Bug::ReachIsIgnored, "client's retry", HISTORY),
-        (Bug::LateNoteIsNoHit, "retry", NOTES),
-        (Bug::NoteCountsAsPin, "retry", NOTES),
-        (Bug::NewLinkReplaysNothing, "retry", NOTES),
-        (Bug::ForgottenNoteIsUntold, "redelivery", CLOSING_NOTES),
     ];
     let is_missed = |&(bug, name, scope): &(Bug, &str, Scope)| {
         let found = explore(World::new(Request::named(name), scope, Some(bug))).violation;

@@ -117,16 +117,12 @@ fn check_progress(world: &mut World, mut state: State) -> Option<Violation> {
     {
         return None;
     }
-    let closes = world.scope.closes || world.scope.follows;
+    let closes = world.scope.closes;
     for host in 0..HOSTS {
         state = world.after(state, Move::Send(host, state.hosts[host].unsent()));
     }
-    // A trace that is older than the notes is named to every host.
-    if state.notebook.expired_at.is_some() {
-        state.notebook = Default::default();
-    }
     state = world.after(state, Move::Ask(0));
-    // An alert or a note may be for a record that has been sent since, which the next piece shows.
+    // An alert may be for a record that has been sent since, which the next piece shows.
     for host in (0..HOSTS).filter(|_| closes) {
         state = world.after(state, Move::Send(host, 0));
     }

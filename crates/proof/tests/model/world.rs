@@ -9,7 +9,6 @@ use foldhash::HashMap;
 
 use crate::collector::{Collector, Input, PoolLosses, host_id};
 use crate::hosts::Host;
-use crate::notes::{NoteMove, Notebook};
 use crate::request::{HOSTS, Op, Records, Request, moment};
 use crate::{ANY, Bug, Scope};
 
@@ -30,7 +29,6 @@ pub struct State {
     is_collecting: bool,
     /// The hosts that have lost anything since the request began.
     pub is_harmed: [bool; HOSTS],
-    pub notebook: Notebook,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +51,6 @@ pub enum Move {
     Reconnect(usize),
     /// The host sends a piece that is already stored.
     Repeat(usize),
-    Notes(NoteMove),
 }
 
 pub struct World {
@@ -123,7 +120,6 @@ impl World {
         let may_revise = may_seal && may_fail;
         moves.extend(may_seal.then_some(Move::Seal));
         moves.extend(may_revise.then_some(Move::SealUnheard));
-        self.note_moves(state, state.roll_calls > 0, moves);
         for (index, host) in state.hosts.iter().enumerate() {
             let is_awaited = collector.roll.as_ref().is_some_and(|roll| roll.awaits(host_id(index)));
             moves.extend(is_awaited.then_some(Move::Answer(index)));
@@ -141,7 +137,7 @@ impl World {
             moves.extend((unsent != 0 && !host.has_news()).then_some(Move::Repeat(index)));
             moves.extend(prefixes(unsent).map(|part| Move::Send(index, part)));
             moves.extend((may_revise && host.held | host.evicted != 0).then_some(Move::SealThenSend(index)));
-            moves.extend((host.sent != 0 || host.is_covered || host.note.is_owed).then_some(Move::Reconnect(index)));
+            moves.extend((host.sent != 0 || host.is_covered).then_some(Move::Reconnect(index)));
             moves.extend((state.pool_losses[index] >> state.steps == 0).then_some(Move::LosePool(index)));
             // A host outside the roster is beyond the proof, so one that has left it serves no more.
             moves.extend((host.held != 0 && to_come.iter().all(|step| step.0 != index)).then_some(Move::Vanish(index)));
@@ -159,7 +155,6 @@ impl World {
                 let (index, records) = self.steps[usize::from(state.steps)];
                 (state.now, state.steps) = (moment(state.steps).0 as u8, state.steps + 1);
                 state.hosts[index].write(records & !dropped);
-                state.hosts[index].note.is_owed |= state.notebook.noted_after.is_some() && records != dropped;
                 if dropped != 0 {
                     (state.hosts[index].losses.dropped_at, harm) = (Some(state.now), Some(index));
                 }
@@ -178,9 +173,6 @@ impl World {
                 let asked_at = backtrail_proof::Instant((state.now - 1).into());
                 let is_closing = self.scope.closes && state.roll_calls == 2;
                 self.tell(&mut state, if is_closing { Input::Close(asked_at) } else { Input::Ask(asked_at) });
-                if !is_closing && let Some(reach) = self.narrow(&mut state) {
-                    self.tell(&mut state, Input::Reach(reach));
-                }
                 let prompt = (0..HOSTS).filter(|index| late >> index & 1 == 0);
                 return prompt.fold(state, |state, index| self.after(state, Move::Answer(index)));
             }
@@ -210,12 +202,8 @@ impl World {
                 state.hosts[index].evict(records);
                 harm = Some(index);
             }
-            Move::Forget(index) => state.hosts[index].forget(&self.request, self.bug),
-            Move::Notes(next) => self.move_notes(&mut state, next),
+            Move::Forget(index) => state.hosts[index].forget(&self.request),
             Move::Reconnect(index) => {
-                if state.roll_calls == 0 {
-                    self.lose_old_notes(&mut state, index);
-                }
                 state.hosts[index].reconnect(self.bug);
                 state.faults += 1;
             }
@@ -228,32 +216,18 @@ impl World {
     }
 
     fn answer(&mut self, state: &mut State, index: usize) {
-        self.move_notes(state, NoteMove::Deliver(index));
         let host = &mut state.hosts[index];
         let is_covered = std::mem::replace(&mut host.is_covered, self.scope.closes && state.roll_calls == 1);
-        let mut has_alert = std::mem::take(&mut host.has_alert) && self.bug != Some(Bug::AlertIsLost);
-        // A closing round names the trace to a host that has not answered the first.
-        let is_left_out = host.note.is_left_out && (is_covered || !self.scope.closes || state.roll_calls != 2);
-        if is_left_out {
-            has_alert = std::mem::take(&mut host.note.has_matched) && self.bug != Some(Bug::LateNoteIsNoHit);
-            host.note.was_hit |= has_alert;
-        }
-        let (losses, is_hit) = (host.losses, if is_covered || is_left_out { has_alert } else { host.has_news() });
+        let has_alert = std::mem::take(&mut host.has_alert) && self.bug != Some(Bug::AlertIsLost);
+        let (losses, is_hit) = (host.losses, if is_covered { has_alert } else { host.has_news() });
         // A host that has evicted all of a trace remembers only its hash, and cannot pin that.
-        let is_unpinned = is_hit && !is_covered && !is_left_out && host.held == 0;
-        host.is_pinned |= is_hit && !is_left_out && !is_unpinned;
-        let has_nothing_new =
-            is_covered && !host.note.has_failed && (!has_alert || self.bug == Some(Bug::AlertingHostMayForget));
+        let is_unpinned = is_hit && !is_covered && host.held == 0;
+        host.is_pinned |= is_hit && !is_unpinned;
+        let has_nothing_new = is_covered && (!has_alert || self.bug == Some(Bug::AlertingHostMayForget));
         self.tell(state, Input::Answer { host: index, losses, is_hit, is_unpinned, has_nothing_new });
     }
 
     fn send(&mut self, state: &mut State, index: usize, records: Records) {
-        let Host { note, losses, is_pinned, .. } = state.hosts[index];
-        if let Some(at) =
-            losses.forgot_at.filter(|_| note.was_hit && !is_pinned && self.bug != Some(Bug::NoteCountsAsPin))
-        {
-            self.tell(state, Input::Forgot(index, at));
-        }
         let piece = state.hosts[index].send(records, &self.request);
         let input = Input::Piece(index, piece, state.pool_losses);
         self.tell(state, input);

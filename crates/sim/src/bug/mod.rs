@@ -6,7 +6,7 @@ mod witness;
 
 use backtrail_model::ruling::Decree;
 use backtrail_model::{Gap, GapReason, Seal};
-use backtrail_wire::link::{Offer, OfferReason, ToAgent, ToCoordinator};
+use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 use clap::ValueEnum;
 pub use label::Label;
 pub use witness::Witness;
@@ -46,12 +46,6 @@ pub enum Mistake {
     ShortWatch,
     /// Hosts do not offer late work.
     NoWatch,
-    /// Hosts send no notes.
-    LoseNotes,
-    /// A new link notes nothing from before it.
-    NoReplayOfNotes,
-    /// The heir of a dead coordinator reads no notes.
-    NoRecall,
     /// Rulings add no doubt.
     NoRuledDoubts,
     /// The answers to roll calls are lost, so seals wait for them.
@@ -103,11 +97,6 @@ impl Bug {
         }
     }
 
-    /// Only [`Scenario::watching`](crate::Scenario::watching) is likely to show it.
-    pub fn needs_long_watches(self) -> bool {
-        matches!(self, Self::Other(Mistake::NoReplayOfNotes | Mistake::NoRecall))
-    }
-
     /// Returns false to drop the message.
     pub(crate) fn going_up(self, message: &mut ToCoordinator) -> bool {
         match self {
@@ -116,12 +105,6 @@ impl Bug {
             Self::Omit(_) | Self::Mislabel(_) => {}
         }
         true
-    }
-
-    pub(crate) fn going_down(self, message: &mut ToAgent) {
-        if let (Self::Other(Mistake::NoReplayOfNotes), ToAgent::Follow(wanted)) = (self, message) {
-            wanted.since_ms = u64::MAX;
-        }
     }
 
     pub(crate) fn ruling(self, Decree { rulings, .. }: &mut Decree) {
@@ -157,9 +140,9 @@ impl Mistake {
             Self::NamelessGaps => Check::HostNotNamed,
             Self::NoCause | Self::DoubtIsEvidence | Self::EvidenceIsDoubt => Check::WrongReason,
             Self::NeedlessGap => Check::NeedlessGap,
-            Self::LoseSpans | Self::LoseNotes => Check::FalseComplete,
+            Self::LoseSpans => Check::FalseComplete,
             Self::StaleVerdict | Self::ShortWatch => Check::WrongTime,
-            Self::NoWatch | Self::NoRuledDoubts | Self::NoReplayOfNotes | Self::NoRecall => Check::LateWorkLost,
+            Self::NoWatch | Self::NoRuledDoubts => Check::LateWorkLost,
             Self::LoseRollAnswers => Check::NeedlessWait,
             Self::NoFailover => Check::PinnedLate,
             Self::LateOffers => Check::StoredLate,
@@ -174,8 +157,6 @@ impl Mistake {
         match (self, message) {
             (Self::NoWatch, ToCoordinator::Offer(offer)) => return !is_late(offer),
             (Self::LoseRollAnswers, ToCoordinator::RollAnswer(_)) => return false,
-            (Self::LoseNotes, ToCoordinator::Notes(_)) => return false,
-            (Self::NoRecall, ToCoordinator::RollAnswer(answer)) => answer.recalled = Default::default(),
             (Self::NoFailover, ToCoordinator::Offer(offer)) => {
                 return offer.waited_ms < 100 || is_late(offer);
             }

@@ -89,7 +89,6 @@ impl World<'_> {
         if let Some(bug) = self.bug {
             messages.retain_mut(|message| bug.going_up(message));
         }
-        self.meter.iter_mut().for_each(|meter| meter.add_notes(link, &mut messages, self.now));
         self.meter.iter_mut().for_each(|meter| meter.going_up(&messages, self.now));
         self.send_up(link, Frame::Messages(messages));
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use backtrail_coordinator::{Coordinator, Done, Following, LinkAction, LinkId, MAX_TICK_INTERVAL, Route, Settings};
+use backtrail_coordinator::{Coordinator, Done, LinkAction, LinkId, MAX_TICK_INTERVAL, Route, Settings};
 use backtrail_wire::link::ToAgent;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -77,7 +77,6 @@ impl World<'_> {
             sealer: self.rng.random(),
             export_delay: Duration::from_micros(if self.scenario.export_wait { self.scenario.export_delay } else { 0 }),
             all_calls_direct: self.scenario.all_calls_direct,
-            notes: if self.scenario.notes { Following::Always } else { Following::Never },
             ..Settings::default()
         };
         let workload = &self.scenario.workload;
@@ -135,9 +134,8 @@ impl World<'_> {
         }
     }
 
-    fn send_messages_down(&mut self, link: usize, mut messages: Vec<ToAgent>) {
-        for message in &mut messages {
-            self.bug.iter().for_each(|bug| bug.going_down(message));
+    fn send_messages_down(&mut self, link: usize, messages: Vec<ToAgent>) {
+        for message in &messages {
             self.oracle.sent_down(message, self.now);
             self.log_down(link, message);
         }

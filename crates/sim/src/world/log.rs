@@ -43,9 +43,6 @@ impl World<'_> {
             ToCoordinator::GaveUp { trace, rank } if *trace == follow.trace => format!("GaveUp {rank:?}"),
             ToCoordinator::Withdrawn { trace } if *trace == follow.trace => "Withdrawn".into(),
             ToCoordinator::Spare(trace) if *trace == follow.trace => "Spare".into(),
-            ToCoordinator::Notes(notes) if notes.fingerprints.to_vec().contains(&KEY.fingerprint(follow.trace)) => {
-                "Note".into()
-            }
             ToCoordinator::RollAnswer(answer)
                 if follow.rounds.contains(&(coordinator, answer.round))
                     || answer.alerts.to_vec().contains(&KEY.fingerprint(follow.trace)) =>
@@ -77,7 +74,7 @@ impl World<'_> {
                 let has = |batch: &Fingerprints| batch.to_vec().contains(&KEY.fingerprint(follow.trace));
                 if call.held.iter().any(has) {
                     "Hold".into()
-                } else if call.asked.iter().chain(&call.noted).chain(&call.standing).any(has) {
+                } else if call.asked.iter().chain(&call.standing).any(has) {
                     follow.rounds.push((coordinator, call.round));
                     format!("RollCall {}", call.round)
                 } else {

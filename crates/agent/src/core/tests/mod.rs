@@ -15,7 +15,6 @@ mod kills;
 mod late_work;
 mod ledger;
 mod lost_entries;
-mod notes;
 mod offers;
 mod overload;
 mod plain_spans;

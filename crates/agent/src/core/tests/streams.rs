@@ -425,3 +425,12 @@ fn a_stream_that_has_shed_all_its_stored_records_begins_with_an_empty_repeat() {
     let pieces = Vec::from_iter(rig.pieces().into_iter().map(|piece| (piece.is_repeat, piece.records)));
     assert_eq!(pieces, [(true, Vec::new()), (false, span(1, 1, 468))]);
 }
+
+#[test]
+fn a_coordinator_that_asks_for_notes_is_made_to_doubt_the_host() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    assert_eq!(rig.call_roll(0, &[]).losses.dropped_at_ms, None);
+    rig.receive(0, ToAgent::Follow(Box::default()));
+    rig.wait(100);
+    assert_eq!(rig.call_roll(0, &[]).losses.dropped_at_ms, Some(rig.now.ms));
+}

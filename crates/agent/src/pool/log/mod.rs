@@ -166,13 +166,6 @@ impl Log {
         self.blocks.iter().filter(|block| block.place != Place::Gone).map(|block| block.head.first_ms).min()
     }
 
-    /// The extents that may have a record from that time or later.
-    pub fn extents_since(&self, time_ms: u64) -> impl Iterator<Item = u64> {
-        let recent =
-            self.blocks.iter().filter(move |block| block.place != Place::Gone && block.head.last_ms >= time_ms);
-        recent.flat_map(|block| block.extents.clone())
-    }
-
     pub fn newest_ms(&self) -> Option<u64> {
         self.blocks.iter().map(|block| block.head.last_ms).max()
     }

@@ -108,7 +108,9 @@ impl Inherited {
             };
             self.doubted.extend(sorting.slow.iter().filter(is_unsought).map(|&(trace, ..)| trace));
             (self.batches, self.read_at) = (sorting.into_batches(*store_clock, *store_step, *now), *now);
-            (self.looks, self.ruled, self.recalls) = Default::default();
+            (self.looks, self.ruled) = Default::default();
+            let by_notes = (0..self.batches.len()).filter(|&place| self.batches[place].is_by_notes);
+            Vec::from_iter(by_notes).into_iter().for_each(|place| self.judge_again(place));
             fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
             self.sealers = self.batches.iter().map(|batch| batch.sealer).collect();
             self.list_goodbyes(*store_clock, *now);

@@ -36,8 +36,6 @@ pub struct Host {
     pub entries: Vec<(u64, u32)>,
     pub ancestry: Vec<ToHost>,
     pub is_paused: bool,
-    /// It knows no [`RollCall::noted_holds`].
-    pub is_old: bool,
     pub horizon_ms: Option<u64>,
     pub heard_of: Vec<u64>,
     pub reported: Vec<u64>,
@@ -55,8 +53,6 @@ pub struct Host {
     pub(super) unread: VecDeque<(u64, ToAgent)>,
     /// It sends new records only when it is asked.
     pub is_slow_to_send: bool,
-    /// The time from which it was last asked for notes. A test sends those itself.
-    pub followed_since_ms: Option<u64>,
     /// It says that it has more, and never sends it.
     pub has_more: bool,
     /// It says that it has this many bytes left, as a large piece does.
@@ -75,8 +71,6 @@ pub struct Host {
     /// Its offers say that an earlier coordinator has pinned the trace on every host.
     /// Its offers were made this long before they are read.
     pub offer_age_ms: u64,
-    /// The visits that each of its answers tells of.
-    pub visits_in_an_answer: u32,
     pub dropped_links_ms: Option<u64>,
     /// When the oldest late work came that it has yet to see stored.
     pub unstored_ms: Option<u64>,
@@ -234,7 +228,6 @@ impl Rig {
                 }
             }
             ToAgent::LostEntries(lost) => host.lost_entries.push(lost),
-            ToAgent::Follow(wanted) => host.followed_since_ms = Some(wanted.since_ms),
             ToAgent::Shares(shares) => host.shares = shares,
             ToAgent::Rules(rules) => host.rules_heard.push(rules.serial),
             ToAgent::Rejected(_) => host.is_rejected = true,
@@ -244,18 +237,14 @@ impl Rig {
 
     fn answer_roll_call(&mut self, index: usize, call: &RollCall) {
         let host = &mut self.hosts[index];
-        let mut asked = call.asked.iter().chain(&call.noted).chain(&call.standing).flat_map(|batch| batch.to_vec());
+        let mut asked = call.asked.iter().chain(&call.standing).flat_map(|batch| batch.to_vec());
         let ours = asked.position(|one| one == ClusterKey::default().fingerprint(self.trace));
         host.rolls_heard += usize::from(ours.is_some());
         host.since_heard_ms = ours.map(|_| call.since_ms).or(host.since_heard_ms);
         let is_inherited = ours.is_some() && call.round >= RollCall::INHERITED;
         host.replays_heard += usize::from(is_inherited && !call.is_last_look);
         host.last_looks_heard += usize::from(is_inherited && call.is_last_look);
-        let mut held = call
-            .held
-            .iter()
-            .chain(call.noted_holds.as_deref().into_iter().flatten().filter(|_| !host.is_old))
-            .flat_map(|batch| batch.to_vec());
+        let mut held = call.held.iter().flat_map(|batch| batch.to_vec());
         host.holds_heard += usize::from(held.any(|one| one == ClusterKey::default().fingerprint(self.trace)));
         let is_hit = match host.stream {
             Some((_, _, sent)) => sent < host.records.len(),
@@ -273,12 +262,10 @@ impl Rig {
         let (is_short_of_pins, has_kept_watches) = (host.is_short_of_pins, !is_full && has_kept_accepted_watches);
         let is_alerted = call.round < RollCall::INHERITED && std::mem::take(&mut host.has_alert) && !is_full;
         let alerts = is_alerted.then(|| ClusterKey::default().fingerprint(self.trace)).into_iter().collect();
-        let recall = call.recall.iter().filter(|wanted| host.newest_ms >= Some(wanted.since_ms));
-        let recalled = recall.map(|_| ClusterKey::default().fingerprint(self.trace)).collect();
         let declines = is_full && call.asked.iter().any(|batch| !batch.is_empty());
         host.declined_ms = declines.then_some(self.now_ms).or(host.declined_ms);
         let (declined_at_ms, overlooked_at_ms) = (host.declined_ms, host.overlooked_ms);
-        let (visits, is_crowded) = (host.visits_in_an_answer, host.is_crowded || is_short_of_pins);
+        let is_crowded = host.is_crowded || is_short_of_pins;
         let (dropped_links_at_ms, unstored_at_ms) = (host.dropped_links_ms, host.unstored_ms);
         let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
         self.send(
@@ -286,8 +273,8 @@ impl Rig {
             ToCoordinator::RollAnswer(RollAnswer {
                 round: call.round,
                 alerts,
-                recalled,
-                visits,
+                recalled: Default::default(),
+                visits: 0,
                 hits,
                 losses,
                 watch_ms: if declines { 0 } else { 60_000 },

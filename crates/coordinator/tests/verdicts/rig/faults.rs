@@ -33,7 +33,7 @@ impl Rig {
             lineage,
             keeps_stays: true,
             awaits_rules: self.hosts[host].awaits_rules,
-            takes_noted_holds: !self.hosts[host].is_old,
+            takes_noted_holds: false,
             rules_serial: self.hosts[host].rules_serial,
         };
         self.send(host, ToCoordinator::Hello(Box::new(hello)));
@@ -60,7 +60,7 @@ impl Rig {
             sent_at_ms,
             status_sequence: 0,
             is_powering_off,
-            was_followed: self.hosts[host].followed_since_ms.is_some(),
+            was_followed: false,
         };
         self.send(host, ToCoordinator::Goodbye(Box::new(goodbye)));
     }
