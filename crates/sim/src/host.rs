@@ -11,7 +11,7 @@ use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::application::{ANNOUNCED_EXPORT_DELAY, Machine};
 use crate::scenario::{HORIZON, Scenario};
 use crate::truth::HostHistory;
-use crate::world::Bottleneck;
+use crate::world::{Bottleneck, Starvation};
 use crate::{KEY, coordinator_id, host_name, service_name};
 
 /// The oracle could not tell which requests the fleet's thresholds flag.
@@ -38,6 +38,7 @@ pub struct Host {
     pub lossy_until: Time,
     pub ring_full_until: Time,
     pub bottleneck: Bottleneck,
+    pub starvation: Starvation,
     /// What its agents have been given in all: record bytes, and traces to watch.
     pub fed_bytes: usize,
     /// Its machine is shutting down, so no process starts.
@@ -78,6 +79,7 @@ impl Host {
             lossy_until: 0,
             ring_full_until: 0,
             bottleneck: Bottleneck::default(),
+            starvation: Starvation::default(),
             is_leaving: false,
             fed_bytes: 0,
             introduced: Vec::new(),

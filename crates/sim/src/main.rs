@@ -75,6 +75,9 @@ struct Kind {
     /// Gives each seed a storm and one slow host, coordinator or store.
     #[arg(long)]
     slow: bool,
+    /// Gives each seed a storm, messages that come again, and up to three agents that are short of CPU.
+    #[arg(long)]
+    starved: bool,
 }
 
 impl Mix {
@@ -92,6 +95,7 @@ impl Kind {
             Self { churning: true, .. } => Scenario::churning(seed),
             Self { watching: true, .. } => Scenario::watching(seed),
             Self { slow: true, .. } => Scenario::slow(seed),
+            Self { starved: true, .. } => Scenario::starved(seed),
             _ => Scenario::of_seed(seed),
         }
     }

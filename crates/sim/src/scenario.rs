@@ -97,6 +97,12 @@ pub enum FaultKind {
     SlowHost {
         bytes_per_s: u64,
     },
+    /// The agent is short of CPU. Each turn sends a smaller slice, and is followed by a wait for a core that grows with
+    /// the turn's messages. So its drains, answers and pieces lag, and pile up.
+    StarveAgent {
+        per_message: Time,
+        slice_halvings: u32,
+    },
     SlowCoordinatorLink {
         bytes_per_s: u64,
     },
@@ -271,6 +277,34 @@ impl Scenario {
         };
         let (host, coordinator) = (rng.random_range(0..scenario.hosts), rng.random_range(0..scenario.coordinators));
         scenario.faults.extend(spells.into_iter().map(|(at, lasts)| Fault { at, lasts, kind, host, coordinator }));
+        scenario
+    }
+
+    /// The seed's scenario under a storm, in which up to three agents are short of CPU. Many requests come to a host again
+    /// during the wait for their seal, with no sign of that anywhere else.
+    pub fn starved(seed: u64) -> Self {
+        let (mut scenario, rng) = (Self::of_seed(seed), &mut SmallRng::seed_from_u64(!seed));
+        scenario.overloaded = false;
+        let workload = &mut scenario.workload;
+        (workload.requests, workload.period) = (rng.random_range(40..120), 8 * SECOND);
+        (workload.visits.1, workload.spans_per_visit) = (workload.visits.1.min(6), (1, 4));
+        workload.hops.extend([Hop::Redelivered].iter().chain(OPEN_HOPS.choose(rng)));
+        scenario.faults.truncate(usize::from(rng.random_bool(0.3)));
+        for host in (0..scenario.hosts).take(rng.random_range(1..=3)) {
+            // The product halves its slice four times at most, but a real storm has a hundred times these pieces.
+            let kind = FaultKind::StarveAgent {
+                per_message: rng.random_range(2 * MS..60 * MS),
+                slice_halvings: rng.random_range(5..=8),
+            };
+            let at = START + rng.random_range(0..4 * SECOND);
+            scenario.faults.push(Fault {
+                at,
+                lasts: rng.random_range(8 * SECOND..25 * SECOND),
+                kind,
+                host,
+                coordinator: 0,
+            });
+        }
         scenario
     }
 

@@ -25,6 +25,7 @@ const STALLING_SEEDS: u64 = 60;
 const CHURNING_SEEDS: u64 = 60;
 const WATCHING_SEEDS: u64 = 12;
 const SLOW_SEEDS: u64 = 30;
+const STARVED_SEEDS: u64 = 40;
 
 fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
     run(&Scenario::of_seed(seed), bug, None)
@@ -92,6 +93,27 @@ fn every_promise_holds_while_watches_outlast_links_and_coordinators() {
 #[test]
 fn every_promise_holds_with_a_slow_node() {
     holds((0..SLOW_SEEDS).into_par_iter().chain([45600478, 50000143]), Scenario::slow, "--slow");
+}
+
+fn is_late_seal(violation: &Violation) -> bool {
+    matches!(violation.check, Check::StoredLate | Check::NeedlessWait)
+}
+
+/// The time of a seal is the known issue below.
+#[test]
+fn every_answer_is_right_while_agents_are_short_of_cpu() {
+    assert_none((0..STARVED_SEEDS).into_par_iter().filter_map(|seed| {
+        let mut violations = run(&Scenario::starved(seed), None, None).violations;
+        violations.retain(|found| !is_late_seal(found));
+        failure(&violations, seed, "--starved")
+    }));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE")]
+fn known_issue_a_seal_is_in_time_while_agents_are_short_of_cpu() {
+    let fails = some_seed_shows(Scenario::starved, &[47, 53, 58, 78, 159], is_late_seal);
+    assert!(!fails, "KNOWN ISSUE: hosts that answer late stretch the coordinator's deadline");
 }
 
 #[test]

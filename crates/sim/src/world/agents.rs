@@ -4,7 +4,7 @@ use backtrail_wire::link::{ToAgent, ToCoordinator};
 
 use super::{Event, World};
 use crate::agenda::{MS, NEVER, Time};
-use crate::host::clocks;
+use crate::host::{Host, clocks};
 use crate::network::{Frame, Link};
 
 /// An agent hangs up on a coordinator that has been silent for this long.
@@ -40,11 +40,21 @@ impl World<'_> {
             return;
         }
         state.wake = NEVER;
-        if self.now < state.paused_until {
-            return self.wake_agent_by(host, self.hosts[host].paused_until);
+        let runs_at = state.paused_until.max(state.starvation.waits_until);
+        if self.now < runs_at {
+            return self.wake_agent_by(host, runs_at);
         }
         self.drain(host);
-        self.advance_agent(host);
+        let mut read = 0;
+        for (link, messages) in std::mem::take(&mut self.hosts[host].starvation.unread) {
+            let coordinator = self.links[link].coordinator;
+            if self.routes[host][coordinator].link == Some(link) {
+                read += messages.len();
+                self.hand_over(host, coordinator, messages);
+            }
+        }
+        let sent = self.advance_agent(host);
+        self.hosts[host].starvation.charge(read + sent, self.now, &mut self.rng);
     }
 
     fn drain(&mut self, host: usize) {
@@ -53,11 +63,14 @@ impl World<'_> {
         self.observe_agent(host);
     }
 
-    pub(super) fn advance_agent(&mut self, host: usize) {
-        let Some(agent) = &mut self.hosts[host].agent else { return };
+    /// Returns the number of messages that it sent.
+    pub(super) fn advance_agent(&mut self, host: usize) -> usize {
+        let Host { agent: Some(agent), starvation, .. } = &mut self.hosts[host] else { return 0 };
+        agent.slice_halvings = starvation.slice_halvings(self.now);
         agent.advance(clocks(&self.applications.hosts[host], self.now));
         let deadline = self.applications.hosts[host].time_of(agent.deadline_ms()).max(self.now + 100);
         self.observe_agent(host);
+        let mut sent = 0;
         for coordinator in 0..self.scenario.coordinators {
             let state = &mut self.hosts[host];
             let agent = state.agent.as_mut().expect("it is running");
@@ -67,6 +80,7 @@ impl World<'_> {
             let is_given_up = agent.useless_for_ms(coordinator) > Some(HANG_UP_MS);
             let messages = std::mem::take(agent.output(coordinator));
             let Some(link) = self.routes[host][coordinator].link else { continue };
+            sent += messages.len();
             if !messages.is_empty() {
                 self.send_messages_up(link, messages);
             }
@@ -76,6 +90,7 @@ impl World<'_> {
             }
         }
         self.wake_agent_by(host, deadline);
+        sent
     }
 
     fn send_messages_up(&mut self, link: usize, mut messages: Vec<ToCoordinator>) {
@@ -125,6 +140,10 @@ impl World<'_> {
         }
         while let Some(frame) = self.links[link].down.receive(self.now) {
             match (frame, self.routes[host][coordinator].link == Some(link)) {
+                (Frame::Messages(messages), true) if self.hosts[host].starvation.defers(self.now) => {
+                    self.hosts[host].starvation.unread.push((link, messages));
+                    self.wake_agent_by(host, self.now);
+                }
                 (Frame::Messages(messages), true) => self.receive(host, coordinator, messages),
                 (Frame::Messages(_), false) => self.send_up(link, Frame::Closed),
                 (Frame::Closed, true) => self.lose_link(host, coordinator),
@@ -135,6 +154,11 @@ impl World<'_> {
 
     fn receive(&mut self, host: usize, coordinator: usize, messages: Vec<ToAgent>) {
         self.drain(host);
+        self.hand_over(host, coordinator, messages);
+        self.advance_agent(host);
+    }
+
+    fn hand_over(&mut self, host: usize, coordinator: usize, messages: Vec<ToAgent>) {
         let now = clocks(&self.applications.hosts[host], self.now);
         for message in messages {
             let agent = self.hosts[host].agent.as_mut().expect("only a running agent has a link");
@@ -142,6 +166,5 @@ impl World<'_> {
             agent.receive(now, coordinator, message);
             assert!(!must_stay_linked || agent.is_linked(coordinator), "an agent can restore every roll call");
         }
-        self.advance_agent(host);
     }
 }

@@ -144,6 +144,7 @@ impl World<'_> {
             | LoseSomePackets
             | JoinLate
             | Leave
+            | StarveAgent { .. }
             | SlowHost { .. } => other.host == cut.host,
             _ => true,
         };

@@ -43,6 +43,7 @@ impl World<'_> {
             | CutOffHost
             | LoseSomePackets
             | JoinLate
+            | StarveAgent { .. }
             | SlowHost { .. } => {
                 self.truth.hosts[host].troubled.add(now, end + RECOVERY);
             }
@@ -144,6 +145,9 @@ impl World<'_> {
             }
             Leave => self.begin_leaving(host),
             SlowHost { bytes_per_s } => self.hosts[host].bottleneck.narrow(bytes_per_s, end),
+            StarveAgent { per_message, slice_halvings } => {
+                self.hosts[host].starvation.begin(Drag { each: per_message, until: end }, slice_halvings)
+            }
             SlowCoordinatorLink { bytes_per_s } => self.coordinators[coordinator].bottleneck.narrow(bytes_per_s, end),
             CapCoordinator { seals_per_s } => self.coordinators[coordinator].bottleneck.cap(seals_per_s, end),
             SlowCoordinatorCpu { per_message } => {

@@ -17,7 +17,7 @@ use backtrail_wire::store::{StoreReply, StoreRequest};
 use coordinators::Sealer;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-pub(crate) use slowness::{Bottleneck, Drag};
+pub(crate) use slowness::{Bottleneck, Drag, Starvation};
 
 use crate::agenda::{Agenda, MS, NEVER, SECOND, Time};
 use crate::application::Applications;

@@ -1,11 +1,14 @@
-//! Nodes that work, but slowly: a narrow network link, a starved coordinator, and a slow store.
+//! Nodes that work, but slowly: a narrow network link, a starved agent or coordinator, and a slow store.
 
 use std::collections::BTreeMap;
 
 use backtrail_wire::frame::Codec;
+use backtrail_wire::link::ToAgent;
+use rand::Rng;
+use rand::rngs::SmallRng;
 
 use super::World;
-use crate::agenda::{SECOND, Time};
+use crate::agenda::{MS, SECOND, Time};
 use crate::network::{Frame, Link};
 
 /// What each frame costs beyond its messages: TCP, IP and TLS headers.
@@ -13,7 +16,7 @@ const FRAME_OVERHEAD: usize = 80;
 /// What a seal takes of a capped link. The frames of its trace add about a tenth.
 const SEAL_BYTES: usize = 5_000;
 /// A capped link's queue is at most this long. Further seals wait in their sockets.
-const LONGEST_QUEUE: Time = 80 * crate::agenda::MS;
+const LONGEST_QUEUE: Time = 80 * MS;
 const TLS_RECORD: usize = 16 << 10;
 
 /// A cost that applies until some time.
@@ -26,6 +29,40 @@ pub struct Drag {
 impl Drag {
     pub fn at(self, now: Time) -> Time {
         if now < self.until { self.each } else { 0 }
+    }
+}
+
+/// An agent's shortage of CPU. The agent takes turns, and between two it neither drains nor reads.
+#[derive(Default)]
+pub struct Starvation {
+    cpu: Drag,
+    slice_halvings: u32,
+    /// When it next has a core.
+    pub waits_until: Time,
+    /// The frames that have come since its last turn, each with its link.
+    pub unread: Vec<(usize, Vec<ToAgent>)>,
+}
+
+impl Starvation {
+    pub fn begin(&mut self, cpu: Drag, slice_halvings: u32) {
+        (self.cpu, self.slice_halvings) = (cpu, slice_halvings);
+    }
+
+    /// Whether a frame must wait for the next turn.
+    pub fn defers(&self, now: Time) -> bool {
+        now < self.cpu.until || !self.unread.is_empty()
+    }
+
+    pub fn slice_halvings(&self, now: Time) -> u32 {
+        if now < self.cpu.until { self.slice_halvings } else { 0 }
+    }
+
+    /// Ends a turn that read and sent so many messages. A crowded machine sometimes adds a long stretch.
+    pub fn charge(&mut self, messages: usize, now: Time, rng: &mut SmallRng) {
+        if now < self.cpu.until {
+            let stretch = if rng.random_bool(0.03) { rng.random_range(200 * MS..4 * SECOND) } else { 0 };
+            self.waits_until = self.cpu.until.min(now + self.cpu.each * (1 + messages as Time) + stretch);
+        }
     }
 }
 
