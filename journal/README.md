@@ -7,6 +7,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 
 - [The main job, the number and the target](00-the-job.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Starved hosts on one machine](starved-hosts-in-the-lab.md)
 - [Full-size runs of the new coordinator](full-size-runs.md)
 - [The fleet runs of version 0.3.0](fleet-runs.md)
 - [The single-machine runs of version 0.3.0](single-machine-runs.md)

@@ -43,7 +43,7 @@ pub struct Checking {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     check_one_in: u16,
 
-    /// Stop reading back after this long. The report says what share was checked [default: 300, or 10 under pressure]
+    /// Stop reading back after this long. The report says what share was checked [default: 300, or 10 under pressure and in storm-starved]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     check_seconds: Option<u32>,
 }
@@ -90,7 +90,7 @@ impl Trial {
                 .ring_lost = true;
         }
         let stores = subject.stores.all();
-        let usual_s = if setting.capped.is_some() { 10 } else { 300 };
+        let usual_s = if setting.capped.is_some() || setting.starved.is_some() { 10 } else { 300 };
         let time = Duration::from_secs(checking.check_seconds.unwrap_or(usual_s).into());
         let limits = || Limits {
             sample_until: Instant::now() + time,
@@ -105,7 +105,7 @@ impl Trial {
         polled.findings.add(Promise::Scenario, "not read back", "this report is from the polls alone".into());
         report.set_findings(polled.findings);
         write(&report, path)?;
-        if polled.outcomes.len() > LARGE_RUN && setting.capped.is_none() {
+        if polled.outcomes.len() > LARGE_RUN && setting.capped.is_none() && setting.starved.is_none() {
             eprintln!("By the polls alone, {:.1} s after the load:\n{}", since(&subject, ended_s), report.figures());
         }
 

@@ -10,6 +10,7 @@ use super::deadlines::{DEADLINE_MS, PIN_DEADLINE_MS};
 use super::pressure::Demand;
 use crate::load::Shape;
 use crate::report::{Figures, Report};
+use crate::run::Starved;
 use crate::truth::{NEVER, Totals};
 use crate::usage::steady::Steady;
 
@@ -38,6 +39,9 @@ pub enum Gate {
     /// All complete in 10 s; no coordinator's thread over 60% busy; 8 kB sent for a trace
     #[value(skip)]
     Links,
+    /// 99% whole in 10 s, and 99% complete on unharmed hosts, for 1.25 times the control's CPU
+    #[value(skip)]
+    Starved,
     #[value(skip)]
     Pressure(Demand),
     /// Only the promises
@@ -94,6 +98,7 @@ pub struct Storm {
     pub harmed_and_late: u64,
     pub export_wait_ms: u32,
     pub steady: Option<Steady>,
+    pub cpu_against_control: Option<f64>,
 }
 
 impl Storm {
@@ -116,6 +121,7 @@ impl Storm {
             read_p99_ms: report.read_p99_ms,
             export_wait_ms: report.setting.export_wait_ms,
             steady: report.setting.steady.clone(),
+            cpu_against_control: report.setting.starved.as_ref().map(Starved::cpu_ratio),
             slowest_giant_ms: giants.map(|o| seen(o).complete_ms.saturating_sub(seen(o).fired_ms)).max(),
             harmed_and_late: audited.outcomes.iter().filter(|outcome| outcome.is_harmed).filter(is_late).count() as u64,
         }
@@ -169,6 +175,22 @@ impl Gate {
                     all_in_time,
                     Reading { name: "busiest thread of a coordinator, cores", measured: thread, at_most: 0.6 },
                     Reading { name: "bytes sent for a trace", measured: bytes.map(|it| it as f64), at_most: 8000.0 },
+                ]
+            }
+            Self::Starved => {
+                let short = |name, share: Option<f64>| Reading {
+                    name,
+                    measured: share.map(|share| (1e4 * (1.0 - share)).ceil() / 100.0),
+                    at_most: 1.0,
+                };
+                vec![
+                    Reading {
+                        name: "CPU for a trace, in controls",
+                        measured: storm.cpu_against_control,
+                        at_most: 1.25,
+                    },
+                    short("traces not whole in 10 s, %", storm.all.whole_in_10s),
+                    short("traces on unharmed hosts not complete in 10 s, %", storm.unharmed.complete_in_10s),
                 ]
             }
             // The others come from `pressure_readings`.

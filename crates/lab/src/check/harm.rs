@@ -115,7 +115,7 @@ impl Circumstances {
             Act::Leave | Act::Join => Harm { outside: true, ..Harm::NONE },
             Act::Kill | Act::Stop | Act::Pause | Act::CutOff => Harm::SILENT,
             Act::ShutDown => Harm { pool_lost: true, ..Harm::SILENT },
-            Act::Slow => Harm { slow: true, ..Harm::NONE },
+            Act::Slow | Act::Starve => Harm { slow: true, ..Harm::NONE },
             Act::Export => Harm { stock: true, ..Harm::NONE },
             Act::Wipe => Harm { pool_lost: true, ..Harm::NONE },
             Act::CorruptRings | Act::TruncateRings => Harm { ring_lost: true, ..Harm::NONE },

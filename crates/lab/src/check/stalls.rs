@@ -20,7 +20,7 @@ fn is_stalled(stalls: &[Range<u32>], ms: u32) -> bool {
 }
 
 impl Stalls {
-    fn of(&self, host: u32) -> &[Range<u32>] {
+    pub fn of(&self, host: u32) -> &[Range<u32>] {
         self.hosts.get(&host).map_or(&[], Vec::as_slice)
     }
 

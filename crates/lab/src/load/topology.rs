@@ -100,6 +100,14 @@ impl Topology {
         host % self.services * OPERATIONS_PER_SERVICE + choice % OPERATIONS_PER_SERVICE
     }
 
+    /// The hosts that get the most calls.
+    pub fn hottest(&self, count: u32) -> Vec<u32> {
+        let mut inner = self.victims(self.hosts);
+        inner.sort_by(|&one, &other| self.popularity(other).total_cmp(&self.popularity(one)));
+        inner.truncate(count as usize);
+        inner
+    }
+
     /// Hosts for faults to strike, spread over the services. No request enters at them.
     pub fn victims(&self, count: u32) -> Vec<u32> {
         let inner: Vec<u32> = (0..self.hosts).filter(|host| host % self.services >= self.gateways).collect();

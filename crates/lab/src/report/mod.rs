@@ -15,7 +15,7 @@ use crate::check::gates::{Gate, Reading};
 use crate::check::ledger::Accounts;
 use crate::check::misses::Misses;
 use crate::check::{Findings, Promise};
-use crate::run::Cap;
+use crate::run::{Cap, Starved};
 use crate::scenario::REAL_RPS_PER_HOST;
 use crate::truth::NEVER;
 use crate::usage::steady::Steady;
@@ -57,6 +57,7 @@ pub struct Setting {
     pub capped: Option<Capped>,
     pub light_hosts: bool,
     pub steady: Option<Steady>,
+    pub starved: Option<Starved>,
 }
 
 /// The bound on the coordinators, in a scenario of pressure.

@@ -122,7 +122,9 @@ impl Report {
             writeln!(f, "pools     {evicting} evict, and hold {least} to {most} ms; the median is {median}")?;
         }
         writeln!(f, "network   {:.2} MB/s between nodes", self.cost.network_bytes_per_s / 1e6)?;
-        setting.steady.iter().try_for_each(|steady| write!(f, "{steady}"))
+        setting.steady.iter().try_for_each(|steady| write!(f, "{steady}"))?;
+        setting.starved.iter().try_for_each(|starved| write!(f, "{starved}"))?;
+        writeln!(f, "rings     {} overflowed", load.hosts_whose_ring_overflowed)
     }
 }
 

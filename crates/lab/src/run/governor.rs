@@ -1,4 +1,4 @@
-//! Takes time from nodes of the lab's own cluster with SIGSTOP and SIGCONT: to cap their CPU, and to stall them.
+//! Takes time from nodes of the lab's own cluster with SIGSTOP and SIGCONT: to cap their CPU, to stall them, and to starve them.
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
@@ -19,11 +19,16 @@ const STALLED_SHARE: f64 = 0.3;
 const BLOCK_S: f64 = 10.0;
 const STALL_S: Range<f64> = 0.05..2.0;
 
-/// One block's stalls, in seconds from its start. Their lengths are even on a logarithmic scale.
+/// The lengths of stalls are even on a logarithmic scale.
+fn stall_s(random: &mut Random) -> f64 {
+    STALL_S.start * (STALL_S.end / STALL_S.start).powf(random.unit())
+}
+
+/// One block's stalls, in seconds from its start.
 fn block_of_stalls(random: &mut Random) -> Vec<Range<f64>> {
     let (mut lengths, mut left_s) = (Vec::new(), STALLED_SHARE * BLOCK_S);
     while left_s >= STALL_S.start {
-        let length_s = (STALL_S.start * (STALL_S.end / STALL_S.start).powf(random.unit())).min(left_s);
+        let length_s = stall_s(random).min(left_s);
         lengths.insert(random.below(lengths.len() as u32 + 1) as usize, length_s);
         left_s -= length_s;
     }
@@ -75,11 +80,49 @@ impl Allowance {
     }
 }
 
+/// A starved node owes a wait for the CPU time that it uses, and pays each time that it owes a whole stretch.
+struct Starvation {
+    random: Random,
+    /// The seconds that it waits for each that it runs.
+    wait_factor: f64,
+    used_s: f64,
+    owed_s: f64,
+    stretch_s: f64,
+    is_waiting: bool,
+}
+
+impl Starvation {
+    fn new(seed: u64, wait_factor: f64, used_s: f64) -> Self {
+        Self {
+            random: Random::new(seed),
+            wait_factor,
+            used_s,
+            owed_s: 0.0,
+            stretch_s: STALL_S.start,
+            is_waiting: false,
+        }
+    }
+
+    fn is_waiting(&mut self, used_s: f64, passed: Duration) -> bool {
+        self.owed_s += self.wait_factor * (used_s - std::mem::replace(&mut self.used_s, used_s)).max(0.0);
+        if !self.is_waiting {
+            self.is_waiting = self.owed_s >= self.stretch_s;
+            return self.is_waiting;
+        }
+        self.owed_s -= passed.as_secs_f64();
+        if self.owed_s <= 0.0 {
+            (self.is_waiting, self.stretch_s) = (false, stall_s(&mut self.random));
+        }
+        self.is_waiting
+    }
+}
+
 #[derive(Default)]
 struct Governed {
     node: Node,
     allowance: Option<Allowance>,
     plan: Option<Plan>,
+    starvation: Option<Starvation>,
     is_frozen: bool,
     stalled_since: Option<Instant>,
     stalls: Vec<Range<Instant>>,
@@ -88,7 +131,8 @@ struct Governed {
 impl Governed {
     fn govern(&mut self, passed: Duration) {
         let now = Instant::now();
-        let is_stalled = self.plan.as_mut().is_some_and(|plan| plan.is_stalled(now));
+        let is_stalled = self.plan.as_mut().is_some_and(|plan| plan.is_stalled(now))
+            || self.starvation.as_mut().is_some_and(|it| it.is_waiting(cpu_s(self.node.pid), passed));
         // A stall earns no time for later.
         let passed = if self.stalled_since.is_some() { Duration::ZERO } else { passed };
         let is_spent = self.allowance.as_mut().is_some_and(|it| it.is_spent(cpu_s(self.node.pid), passed));
@@ -139,6 +183,11 @@ impl Governor {
         self.change(node, |governed| governed.plan = Some(plan));
     }
 
+    pub fn starve(&self, node: &Node, seed: u64, wait_factor: f64) {
+        let starvation = Starvation::new(seed, wait_factor, cpu_s(node.pid));
+        self.change(node, |governed| governed.starvation = Some(starvation));
+    }
+
     pub fn end_stalls(&self, node: &Node) {
         self.change(node, |governed| governed.plan = None);
     }
@@ -150,7 +199,7 @@ impl Governor {
 }
 
 fn release(governed: &mut Governed) -> Vec<Range<Instant>> {
-    (governed.allowance, governed.plan) = (None, None);
+    (governed.allowance, governed.plan, governed.starvation) = (None, None, None);
     governed.govern(Duration::ZERO);
     std::mem::take(&mut governed.stalls)
 }
@@ -174,6 +223,20 @@ mod tests {
             assert!(lengths().all(|length| (0.049..2.001).contains(&length)), "{stalls:?}");
             assert!(stalls.windows(2).all(|pair| pair[1].start - pair[0].end > 0.049), "{stalls:?}");
             assert!(stalls[0].start > 0.049 && stalls[stalls.len() - 1].end <= BLOCK_S, "{stalls:?}");
+        }
+    }
+
+    #[test]
+    fn a_starved_node_waits_in_proportion_to_what_it_runs_whatever_it_needs() {
+        for cores in [0.1, 1.0] {
+            let (mut starvation, mut ran_s, mut waited_s) = (Starvation::new(1, 2.0, 0.0), 0.0, 0.0);
+            while ran_s < 100.0 {
+                match starvation.is_waiting(ran_s, TICK) {
+                    true => waited_s += TICK.as_secs_f64(),
+                    false => ran_s += cores * TICK.as_secs_f64(),
+                }
+            }
+            assert!((198.0..200.1).contains(&waited_s), "{waited_s}");
         }
     }
 

@@ -10,6 +10,7 @@ mod refusals;
 mod saboteur;
 mod series;
 mod slowness;
+mod starved;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -29,7 +30,10 @@ pub(crate) use self::bound::Cap;
 use self::cores::Cores;
 use self::saboteur::{APPLICATIONS, Saboteur};
 use self::slowness::Slowness;
+pub(crate) use self::starved::Starved;
+use self::starved::{Stopwatch, Toll};
 use crate::api::Metrics;
+use crate::check::deadlines::DEADLINE_MS;
 use crate::cluster::{Node, Site, eventually, free_address};
 use crate::load::{Stream, Topology, host_number};
 use crate::part::{CHECKER, Part, Script};
@@ -86,6 +90,15 @@ pub struct Args {
     /// Each coordinator's MB a second, or its cores [default: 6, or 0.25]
     #[arg(long, value_name = "N", value_parser = positive)]
     cap: Option<f64>,
+
+    /// In storm-starved: the seconds that a starved agent waits for each that it runs. The default is 2 at full size,
+    /// scaled to a hot agent that has about an eighth of that work
+    #[arg(long, value_name = "N", default_value_t = 22.0, value_parser = positive)]
+    wait_factor: f64,
+
+    /// In storm-starved: the control's microseconds of CPU for a trace, if you know them [default: measured]
+    #[arg(long, value_name = "N", value_parser = positive)]
+    control_us: Option<f64>,
 
     /// The product's program [default: the `backtrail` beside this one]
     #[arg(long, value_name = "FILE")]
@@ -186,7 +199,14 @@ pub async fn run(args: Args) -> Result<bool> {
         None if scenario.is_capped() => Some(measure_capacity(&args, hosts).await?),
         given => given,
     };
-    let run = Run::new(&args, scenario, scenario.size(hosts, rps, args.seconds, args.flagged)?)?;
+    let mut run = Run::new(&args, scenario, scenario.size(hosts, rps, args.seconds, args.flagged)?)?;
+    if scenario.starves() && run.setting.timed {
+        let control_cpu_us = match args.control_us {
+            Some(given) => given,
+            None => run.measure_control().await?,
+        };
+        run.setting.starved = Some(Starved { control_cpu_us, ..Starved::default() });
+    }
     let mut site = args.site()?;
     run.on(&mut site).await?.judge(args.report.as_deref()).await
 }
@@ -252,6 +272,19 @@ impl<'a> Run<'a> {
         Ok(Self { args, scenario, size, setting })
     }
 
+    /// Plays the same requests, with no fault, into a cluster like this run's.
+    async fn measure_control(&self) -> Result<f64> {
+        let setting = Setting { starved: Some(Starved::default()), ..self.setting.clone() };
+        let control =
+            Run { scenario: &Scenario { steps: &[], ..*self.scenario }, size: self.size.clone(), setting, ..*self };
+        let Trial { watched, setting, .. } = control.on(&mut self.args.site()?).await?;
+        let toll = setting.starved.context("the control was not measured")?.for_a_trace;
+        let missed = watched.flagged().filter(|it| it.complete_ms.saturating_sub(it.fired_ms) > DEADLINE_MS).count();
+        eprintln!("The control took, for a trace, {toll}. {missed} traces were not complete in 10 s.");
+        eprintln!("`--control-us {:.0}` skips this step.", toll.cpu_us);
+        Ok(toll.cpu_us)
+    }
+
     fn up_flags(&self) -> Vec<String> {
         let Setting { hosts, coordinators, stores, pool_size, .. } = self.setting;
         let changes = self.scenario.changes_at(&self.size);
@@ -294,6 +327,7 @@ impl<'a> Run<'a> {
             self.args.cap(),
         )?;
         saboteur.upgrade_to.clone_from(&self.args.upgrade_to);
+        saboteur.wait_factor = self.args.wait_factor;
         if self.setting.light_hosts {
             light::start(&mut saboteur).await?;
         }
@@ -402,6 +436,8 @@ impl<'a> Run<'a> {
         });
         let steps = self.scenario.all_steps(&self.size);
         let (coordinators, gauge) = (saboteur.nodes[Role::Coordinator as usize].clone(), saboteur.gauge());
+        let victims = self.size.victims.iter().map(|&host| &saboteur.nodes[Role::Agent as usize][host as usize]);
+        let (of_victims, of_coordinators) = (Stopwatch::start(victims), Stopwatch::start(&coordinators));
         let until_s = part.script.stop_s as u32;
         let is_followed = self.args.metrics.is_some() || self.scenario.is_capped();
         let coordinators = if is_followed { &coordinators[..] } else { &[] };
@@ -422,6 +458,10 @@ impl<'a> Run<'a> {
             steady::Steady { traces: seconds.iter().map(|work| work.stored).sum(), ..steady }
         });
         saboteur.release_all(clock);
+        if let Some(starved) = &mut self.setting.starved {
+            starved.victims = saboteur.starved_victims(&of_victims.seconds());
+            starved.for_a_trace = Toll::measure(&subject, &watched, &of_coordinators).await?;
+        }
         if self.scenario.is_capped() {
             saboteur.circumstances.unfilled_pools = unfilled_pools(&subject).await;
         }

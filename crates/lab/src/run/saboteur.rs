@@ -13,6 +13,7 @@ use super::files;
 use super::governor::Governor;
 use super::network::{Conditions, Network};
 use super::slowness::{Brakes, Slowness};
+use super::starved::Victim;
 use crate::api::Api;
 use crate::check::Circumstances;
 use crate::cluster::{Manifest, Node, Site, eventually};
@@ -47,6 +48,8 @@ pub struct Saboteur<'a> {
     /// The processes that were ended on purpose.
     pub ended: Vec<u32>,
     pub upgrade_to: Option<PathBuf>,
+    /// The seconds that a starved agent waits for each that it runs.
+    pub wait_factor: f64,
 }
 
 pub const APPLICATIONS: usize = 3;
@@ -115,6 +118,7 @@ impl<'a> Saboteur<'a> {
             history: Vec::new(),
             ended: Vec::new(),
             upgrade_to: None,
+            wait_factor: 0.0,
         })
     }
 
@@ -160,6 +164,15 @@ impl<'a> Saboteur<'a> {
             self.circumstances.stalls.hosts = (0..).zip(hosts).collect();
             self.circumstances.stalls.coordinators = coordinators;
         }
+    }
+
+    /// Call it after [`Self::release_all`]. `ran_s` has each victim's CPU time meanwhile.
+    pub fn starved_victims(&self, ran_s: &[f64]) -> Vec<Victim> {
+        let victim = |(&host, &ran_s): (&u32, &f64)| {
+            let waits_s = self.circumstances.stalls.of(host).iter().map(|wait| wait.len() as f64 / 1e3);
+            Victim { host, ran_s, waited_s: waits_s.clone().sum(), longest_wait_s: waits_s.fold(0.0, f64::max) }
+        };
+        self.victims.iter().zip(ran_s).map(victim).collect()
     }
 
     pub fn has_relays(&self) -> bool {
@@ -267,6 +280,7 @@ impl<'a> Saboteur<'a> {
             Act::Reconnect | Act::Recover => self.brakes.release(node),
             Act::Cap => self.cap.hold(node, 1.0, &self.network, &self.governor)?,
             Act::CapQuarter => self.cap.hold(node, 0.25, &self.network, &self.governor)?,
+            Act::Starve => self.governor.starve(node, self.random.bits(), self.wait_factor),
             Act::EndStalls => self.governor.end_stalls(node),
             Act::Kill | Act::Stop | Act::Leave | Act::Slow | Act::Limit | Act::Stall => {
                 unreachable!("done for all at once")

@@ -110,6 +110,8 @@ pub enum Act {
     /// The nodes lose 30% of their time in stalls, until the next step. Hosts stall in groups.
     Stall,
     EndStalls,
+    /// From now on the agent waits for a core, in stretches, for longer than it runs.
+    Starve,
     CorruptRings,
     TruncateRings,
 }
@@ -260,12 +262,13 @@ impl Scenario {
     pub fn size(&self, hosts: u32, rps: Option<u32>, seconds: Option<u32>, flagged: Option<f64>) -> Result<Size> {
         let flagged = flagged.unwrap_or(self.flagged);
         ensure!(flagged > 0.0 || self.flagged == 0.0, "this scenario needs flagged requests");
+        let (topology, victims) = (Topology::new(hosts), (self.victims)(hosts));
         Ok(Size {
             hosts,
             rps: rps.map_or((self.rps_per_host * f64::from(hosts)).max(self.least_rps), f64::from),
             seconds: seconds.map_or(self.seconds, f64::from),
             flagged,
-            victims: Topology::new(hosts).victims((self.victims)(hosts)),
+            victims: if self.starves() { topology.hottest(victims) } else { topology.victims(victims) },
         })
     }
 
@@ -276,6 +279,11 @@ impl Scenario {
     /// Its coordinators are held to a cap, and its rates are multiples of the capacity under that.
     pub fn is_capped(&self) -> bool {
         self.steps.iter().any(|step| step.1 == Act::Cap)
+    }
+
+    /// Its victims are the hottest hosts, and a control without its steps runs first.
+    pub fn starves(&self) -> bool {
+        self.steps.iter().any(|step| step.1 == Act::Starve)
     }
 
     pub fn has_faults(&self) -> bool {
@@ -303,11 +311,11 @@ impl Scenario {
         steps
     }
 
-    /// Two gates let traces other than errors be late, and one of them lets those be refused.
+    /// Three gates let traces other than errors be late, and one of them lets those be refused.
     pub const fn with_gate(self, gate: Gate) -> Self {
         match gate {
             Gate::SlowAndDead => Self { gate, refuses: true, delays: true, ..self },
-            Gate::Burst => Self { gate, delays: true, ..self },
+            Gate::Burst | Gate::Starved => Self { gate, delays: true, ..self },
             _ => Self { gate, ..self },
         }
     }

@@ -167,6 +167,14 @@ pub const SCENARIOS: &[Scenario] = &[
         ..SLOW
     },
     Scenario {
+        name: "storm-starved",
+        about: "The storm while the agents of the hottest hosts, one in 40, are short of CPU; a control runs first",
+        victims: |hosts| hosts.div_ceil(40),
+        steps: &[Step(0.0, Starve, Agents)],
+        coordinators: 3,
+        ..STORM.with_gate(Gate::Starved)
+    },
+    Scenario {
         name: "fleet-losses",
         about: "2% of the hosts, a coordinator and a store node die in one storm",
         victims: |hosts| hosts.div_ceil(50),

@@ -43,7 +43,9 @@ const LEVELS: [(&str, &str, f64); 7] = [
     ("weight", "weight ", 1.0),
     ("settling", "settling ", 1.0),
 ];
-const RATES: [(&str, &str); 21] = [
+const RATES: [(&str, &str); 23] = [
+    ("verdicts", "verdicts_total"),
+    ("rulings", "rulings_total"),
     ("offers", "offers_total"),
     ("refused", "refused_total"),
     ("holds", "holds_total"),
