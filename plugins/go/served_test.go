@@ -101,10 +101,24 @@ func TestASmallResponseThatAMiddlewareMakesLateHasFailed(t *testing.T) {
 	}
 }
 
+// announcing closes its channel just before it passes the status on.
+type announcing struct {
+	http.ResponseWriter
+	answering chan struct{}
+}
+
+func (w announcing) WriteHeader(status int) {
+	close(w.answering)
+	w.ResponseWriter.WriteHeader(status)
+}
+
 func TestATimeoutHandlerOutsideHandlerFailsARequestThatWritesNothing(t *testing.T) {
-	agent := start(t)
-	waiting := Handler(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
-	rawResponse(t, http.TimeoutHandler(waiting, time.Millisecond, ""))
+	agent, answering := start(t), make(chan struct{})
+	// TimeoutHandler may answer 200 if it finds both the deadline passed and its handler done.
+	waiting := Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-answering }))
+	rawResponse(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.TimeoutHandler(waiting, time.Millisecond, "").ServeHTTP(announcing{w, answering}, r)
+	}))
 	assert.Equal(t, pb.Status_STATUS_CODE_ERROR, agent.last().Status.GetCode())
 }
 
