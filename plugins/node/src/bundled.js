@@ -23,20 +23,54 @@ function readerOf(getter) {
 /** How many readers are running that need no look: a patched `inject`, which counts its own call, or a span's start. */
 const injections = { running: 0 };
 
+/** @typedef {import("@opentelemetry/api").SpanContext} SpanContext */
+/** @typedef {import("./place.js").Place} Place */
 /**
- * Any other reading of an open span's state costs a stack trace.
- * @param {import("@opentelemetry/api").SpanContext} own The span's context. Its children keep it, so it must not keep the span.
- * @param {import("./place.js").Place} place
- * @param {() => string | undefined} call Records a call, and returns its `tracestate`.
+ * @typedef {object} Watch A span's children keep its context, so this must not keep the span.
+ * @property {SpanContext["traceState"]} state
+ * @property {Place | undefined} place
+ * @property {((place: Place) => string | undefined) | undefined} call
  */
-function watchBundledInjects(own, place, call) {
-  let state = own.traceState;
-  const counting = () => Object.assign(Object.create(state ?? null), { serialize: () => call() ?? state?.serialize() ?? "" });
-  /** @type {() => unknown} */
-  const get = () => (place.span?.ended !== false || injections.running > 0 || readerOf(get) !== "inject" ? state : counting());
-  /** @type {(given: typeof state) => void} */
-  const set = (given) => void (state = given);
-  Reflect.defineProperty(own, "traceState", { get, set, enumerable: true, configurable: true });
+
+// A spread does not copy this property, and a proxy or an heir of the context finds it.
+const WATCH = Symbol("backtrail-watch");
+
+/** @type {(this: {[WATCH]: Watch}) => unknown} Any other reading of an open span's state costs a stack trace. */
+function get() {
+  const { state, place, call } = this[WATCH];
+  if (place?.span?.ended !== false || injections.running > 0 || readerOf(get) !== "inject") return state;
+  return Object.assign(Object.create(state ?? null), { serialize: () => call?.(place) ?? state?.serialize() ?? "" });
 }
 
-module.exports = { injections, watchBundledInjects };
+/** @type {(this: {[WATCH]: Watch}, given: Watch["state"]) => void} */
+function set(given) {
+  this[WATCH].state = given;
+}
+
+// With accessors of its own, or with these in the place of a value, a context would have no hidden class.
+const TRACE_STATE = { get, set, enumerable: true, configurable: true };
+
+/**
+ * Gives a span's context its state, in a form that can be watched.
+ * @param {SpanContext} own
+ * @param {Watch["state"]} state
+ */
+function withState(own, state) {
+  if (Reflect.defineProperty(own, WATCH, { value: { state, place: undefined, call: undefined } })) Reflect.defineProperty(own, "traceState", TRACE_STATE);
+  return own;
+}
+
+/**
+ * @param {SpanContext} own The span's context.
+ * @param {Place} place
+ * @param {Watch["call"]} call Records a call, and returns its `tracestate`.
+ */
+function watchBundledInjects(own, place, call) {
+  /** @type {Watch | undefined} */
+  const watch = Object(Object.hasOwn(own, WATCH) ? own : withState(own, own.traceState))[WATCH];
+  if (!watch) return;
+  watch.place = place;
+  watch.call = call;
+}
+
+module.exports = { injections, watchBundledInjects, withState };

@@ -41,6 +41,8 @@ class Recorder {
   #open;
   #link;
   #seesCalls;
+  /** @type {(place: Place) => string | undefined} */
+  #callFrom = guarded((place) => this.call(trace.setSpan(ROOT_CONTEXT, /** @type {Span} */ (place.span))), () => this.#link.countLoss());
 
   /**
    * @param {import("./link.js").Link} link
@@ -97,7 +99,7 @@ class Recorder {
     const isCall = kind === SpanKind.CLIENT || kind === SpanKind.PRODUCER;
     if (above?.isCopy && !isCall) native.setRole(place.slot, "entry");
     // A stock instrumentation's call uses the global propagator.
-    if (!isCall || !span.instrumentationScope.name?.startsWith("@opentelemetry/")) this.#watchInjects(own, place);
+    if (!isCall || !span.instrumentationScope.name?.startsWith("@opentelemetry/")) watchBundledInjects(own, place, this.#callFrom);
     if (place.visit && inbound && (takesRequest || (inbound.isParents && inbound.tracestate && !bare))) {
       giveExchange(place, takeExchange());
       if (place.exchange && takesRequest) endWithConnection(place.exchange, span);
@@ -107,14 +109,6 @@ class Recorder {
     if (outer && !outer.inner?.span) outer.inner = place;
     if (outer?.isHeld) this.#endRequest(/** @type {Span} */ (outer.span), outer);
     return place;
-  }
-
-  /**
-   * @param {import("@opentelemetry/api").SpanContext} own
-   * @param {Place} place
-   */
-  #watchInjects(own, place) {
-    watchBundledInjects(own, place, guarded(() => this.call(trace.setSpan(ROOT_CONTEXT, /** @type {Span} */ (place.span))), () => this.#link.countLoss()));
   }
 
   /**
@@ -158,7 +152,7 @@ class Recorder {
     Object.assign(bare, { span, origin: originOf(span.resource, span.instrumentationScope), tracestate: own.traceState?.serialize?.() ?? "" });
     new Placed(own, bare);
     nameVisit(own, bare);
-    this.#watchInjects(own, bare);
+    watchBundledInjects(own, bare, this.#callFrom);
     takeExchange();
     answerTrail(exchange, String(exchange.request.headers.tracestate));
     return true;

@@ -4,6 +4,7 @@
 const { performance } = require("node:perf_hooks");
 const { SpanKind, SpanStatusCode, TraceFlags, context, isSpanContextValid, trace } = require("@opentelemetry/api");
 const { SUPPRESS_TRACING } = require("../agent.js");
+const { withState } = require("../bundled.js");
 const { placeOf } = require("../place.js");
 const { isNoop } = require("./usual.js");
 
@@ -37,7 +38,7 @@ function classOn(stock) {
       const ids = tracer._idGenerator;
       const now = Date.now();
       const traceId = parent?.traceId ?? ids.generateTraceId();
-      this._spanContext = { traceId, spanId: ids.generateSpanId(), traceFlags: TraceFlags.SAMPLED, traceState: parent?.traceState };
+      this._spanContext = withState({ traceId, spanId: ids.generateSpanId(), traceFlags: TraceFlags.SAMPLED }, parent?.traceState);
       this.parentSpanContext = parent;
       this.name = name;
       this.kind = kind;
