@@ -20,6 +20,32 @@ const mayFollowLeaving = (error) => Object(error).name === "AbortError" || CLOSE
  * @property {boolean} [isPending] It has been ended, and its last bytes have not reached the kernel.
  */
 
+/** An object literal with a getter would have no hidden class. */
+class CountedBody {
+  sent = 0;
+  #response;
+  #socket;
+  #earlierBytes;
+
+  /** @param {Pick<import("./http.js").Exchange, "response" | "socket">} exchange */
+  constructor({ response, socket }) {
+    this.#response = response;
+    this.#socket = socket;
+    this.#earlierBytes = socket.bytesWritten;
+    // A pipelined response gets the socket once those before it have been sent.
+    if (!response.socket) response.once("socket", () => (this.#earlierBytes = socket.bytesWritten));
+  }
+
+  get promised() {
+    const response = this.#response;
+    if (response.chunkedEncoding || !Reflect.get(response, "_hasBody")) return 0;
+    const head = String(Reflect.get(response, "_header"));
+    const promised = LEFT_TO_PROXY.test(head) ? 0 : Number(CONTENT_LENGTH.exec(head)?.[1] ?? 0);
+    // A handler may also write to the socket itself.
+    return this.sent < promised && this.#socket.bytesWritten - this.#earlierBytes >= head.length + promised ? 0 : promised;
+  }
+}
+
 /**
  * Counts beneath `write` and `end`, which a middleware may replace to compress the body.
  * @param {import("./http.js").Exchange} exchange
@@ -27,20 +53,8 @@ const mayFollowLeaving = (error) => Object(error).name === "AbortError" || CLOSE
  */
 function watchBody({ response, socket }) {
   const stockSend = Reflect.get(response, "_send");
-  let earlierBytes = socket.bytesWritten;
-  // A pipelined response gets the socket once those before it have been sent.
-  if (!response.socket) response.once("socket", () => (earlierBytes = socket.bytesWritten));
   /** @type {Body} */
-  const body = {
-    sent: 0,
-    get promised() {
-      const head = String(Reflect.get(response, "_header"));
-      if (response.chunkedEncoding || !Reflect.get(response, "_hasBody") || LEFT_TO_PROXY.test(head)) return 0;
-      const promised = Number(CONTENT_LENGTH.exec(head)?.[1] ?? 0);
-      // A handler may also write to the socket itself.
-      return body.sent < promised && socket.bytesWritten - earlierBytes >= head.length + promised ? 0 : promised;
-    },
-  };
+  const body = new CountedBody({ response, socket });
   /** @type {(data: string | Uint8Array, encoding?: BufferEncoding, ...rest: unknown[]) => boolean} */
   const send = (data, encoding, ...rest) => {
     body.hasBegun ||= !socket.destroyed;

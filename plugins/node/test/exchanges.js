@@ -54,7 +54,7 @@ function send(client, ...given) {
   return once(client.request(...given, read).end(), "close");
 }
 
-const TARGETS = ["/", "/a/b.json?x=1&y=", "/route/7", "/302", "/404", "/503", "/999", "/reset", "/throw", "/cut", "/a/../b", "//a", "/a%20b?q=a%20b", "/?", "/?x", "/?a=1&sig=2", "/?X-Amz-Signature=1"];
+const TARGETS = ["/", "/a/b.json?x=1&y=", "/route/7", "/a:b/12:30?x=1", "/302", "/404", "/503", "/999", "/reset", "/throw", "/cut", "/a/../b", "//a", "/a%20b?q=a%20b", "/?", "/?x", "/?a=1&sig=2", "/?X-Amz-Signature=1"];
 const HEADERS = [
   ...["rates", "Rates.Example:8080", "[::1]:80", "a.1", "a:99999", "a:080", "a b"].map((host) => ({ host })),
   ...["10.0.0.1, 10.0.0.2", "10.0.0.1:5", "010.0.0.1", "::1"].map((clients) => ({ "x-forwarded-for": clients })),

@@ -11,7 +11,7 @@ test("exporters and the application see the same with the quick hooks as with th
   // Version 0.223 of the stock hook ends the span of a handler that throws, and then warns as it does so again.
   const isWanted = (fact) => !fact.includes("operation on ended Span");
   for (const name in stock.cases) assert.deepEqual([name, ...quick.cases[name].sort()], [name, ...stock.cases[name].filter(isWanted).sort()]);
-  const usual = ["options", "text", "URL", "https", "fetch"].map((client) => `${client} /a/b.json?x=1&y=`);
+  const usual = ["options", "text", "URL", "https", "fetch"].flatMap((client) => [`${client} /a/b.json?x=1&y=`, `${client} /a:b/12:30?x=1`]);
   assert.deepEqual([stock, quick].map(({ stockHooks }) => usual.filter((name) => stockHooks.includes(name))), [usual, []]);
 });
 

@@ -4,7 +4,7 @@
 /** @typedef {{instrumentationVersion: string, getConfig(): object, tracer: import("@opentelemetry/api").Tracer}} Instrumentation */
 
 // No parser of URLs changes such a path and query.
-const PLAIN_TARGET = /^(?:\/[\w~-][\w.~-]*)*\/?(?:\?[\w.-]+=[\w.-]*(?:&[\w.-]+=[\w.-]*)*)?$/;
+const PLAIN_TARGET = /^(?:\/[\w~-][\w.:~-]*)*\/?(?:\?[\w.-]+=[\w.-]*(?:&[\w.-]+=[\w.-]*)*)?$/;
 // Part of the name of each parameter that the stock hooks redact.
 const SECRET = /[?&](?:sig|Signature|AWSAccessKeyId|X-Goog-|X-Amz-)/;
 const METHODS = new Set(["GET", "HEAD", "POST", "PUT", "DELETE", "OPTIONS", "PATCH"]);
