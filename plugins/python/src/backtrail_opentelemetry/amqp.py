@@ -14,7 +14,7 @@ from opentelemetry import context as contexts
 from opentelemetry import propagate
 from opentelemetry.trace import Span, SpanKind, get_current_span
 
-from . import queues
+from . import handoffs, queues
 from .guard import suppress
 from .patches import STOCK, on_import
 from .processor import Processor
@@ -51,7 +51,7 @@ class _Turn:
         self.message, self.span, self._processor = message, span, processor
         self._task, self.is_left = asyncio.current_task(), False
         _LAST_TURN.set(self)
-        queues.take_job(span.get_span_context())
+        queues.take_job(span.get_span_context(), handoffs.current())
 
     def end(self, error: BaseException | None = None) -> None:
         if self.span.is_recording():

@@ -25,6 +25,7 @@ _UNSEEN_FOR_NS = 1_000_000_000
 _METHODS = frozenset(("GET", "HEAD", "POST", "PUT", "DELETE", "CONNECT", "OPTIONS", "TRACE", "PATCH"))
 _SETTINGS = ("", "FLASK_", "DJANGO_", "FASTAPI_", "STARLETTE_", "FALCON_", "PYRAMID_", "ASGI_")
 _WSGI_WORKERS = {"sync": "SyncWorker", "gthread": "ThreadWorker", "base_async": "AsyncWorker"}
+_QUIETLY = suppress(Exception)
 
 _Wsgi = Callable[..., Iterable[bytes]]
 
@@ -104,7 +105,7 @@ class _Boundary:
 
     def _begin(self, carrier: Mapping[str, Any]) -> Request:
         # A forked worker has no link until it is used, and the link's thread finds the requests that hang.
-        with suppress(Exception):
+        with _QUIETLY:
             self._processor.link()
         CURRENT.set(request := Request(carrier))
         unseen[request] = None
@@ -170,7 +171,7 @@ class _Boundary:
         request = self._begin(environ)
 
         def start(status: str, *args: Any, **kwargs: Any) -> Any:
-            with suppress(Exception):
+            with _QUIETLY:
                 self._note_status(request, int(status[:3]))
                 args = without_calls(args[0]) if type(args[0]) is list else args[0], *args[1:]
             return start_response(status, *args, **kwargs)
@@ -192,7 +193,7 @@ class _Boundary:
         def noting_send(message: Mapping[str, Any]) -> Any:
             if message.get("type") == "http.response.start" and isinstance(status := message.get("status"), int):
                 self._note_status(request, status)
-                with suppress(Exception):
+                with _QUIETLY:
                     if type(given := message.get("headers")) is list and (kept := without_calls(given)) is not given:
                         message = {**message, "headers": kept}
             return send(message)
@@ -213,7 +214,7 @@ class _Boundary:
             failure = None if (isinstance(error, OSError) and request.status) or clients.has_left() else error
             raise
         finally:
-            with suppress(Exception):
+            with _QUIETLY:
                 if request.inner and cycle.transport.get_write_buffer_size():
                     self._processor.note_unsent(request.inner, cycle.transport)
             self._end(request, failure)

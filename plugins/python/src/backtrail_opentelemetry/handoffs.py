@@ -9,7 +9,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from opentelemetry.context import Context, create_key, get_value, set_value
-from opentelemetry.trace import SpanContext, get_current_span
+from opentelemetry.trace import INVALID_SPAN_CONTEXT, Span, SpanContext
+
+from . import api
 
 #: The agent follows no more links than this, and a worker would otherwise link every later job.
 _MOST_LINKED = 32
@@ -24,7 +26,9 @@ class _Handoff:
 
 
 def current() -> SpanContext:
-    return get_current_span().get_span_context()
+    """Each `put` and `get` of every queue asks this, and the API's own way takes five calls."""
+    span = api.get_current().get(api.span_key)
+    return span.get_span_context() if span is not None and isinstance(span, Span) else INVALID_SPAN_CONTEXT
 
 
 def started_by(starter: SpanContext) -> Context:
@@ -38,7 +42,7 @@ def given_by(giver: SpanContext | None, context: Context) -> Context:
 
 
 def has_giver() -> bool:
-    return get_value(_GIVER) is not None
+    return api.get_current().get(_GIVER) is not None
 
 
 def take(context: Context | None) -> list[SpanContext]:

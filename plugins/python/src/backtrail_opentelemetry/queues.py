@@ -97,15 +97,17 @@ def _watch_queue(kind: Any, size_of: Callable[[Any], int], is_stack: bool) -> No
     stock_put, stock_get = kind._put, kind._get
 
     def put(queue: Any, item: object) -> None:
-        if is_stack:
-            _items_of(queue).note_push(item)
+        items = _items_of(queue)
+        if is_stack and not items.next_giver:
+            items.note_push(item)
         # A subclass with a `_get` of its own would never forget them.
-        if type(queue)._get is get and (own := current()).is_valid and not (items := _items_of(queue)).is_pool:
+        if not items.is_pool and type(queue)._get is get and (own := current()).is_valid:
             items.note_put(item, own, size_of(queue))
         stock_put(queue, item)
 
     def get(queue: Any) -> object:
-        return _items_of(queue).hand_out(stock_get(queue), size_of(queue))
+        items, item = _items_of(queue), stock_get(queue)
+        return item if items.is_pool else items.hand_out(item, size_of(queue))
 
     kind._put, kind._get = put, get
 
@@ -190,7 +192,7 @@ def _watch_gevent_queues(module: ModuleType) -> None:
 def _take(item: object, items: _Items, giver: SpanContext | None) -> None:
     """An open request is only borrowing the item. So may its late work be, from a stack."""
     own = current()
-    if take_job(giver) and not (own.is_valid and items.next_giver):
+    if take_job(giver, own) and not (own.is_valid and items.next_giver):
         return
     if type(item).__weakrefoffset__:
         items.lent = weakref.ref(item), own.trace_id
@@ -198,9 +200,8 @@ def _take(item: object, items: _Items, giver: SpanContext | None) -> None:
         items.lent = (lambda: item), own.trace_id
 
 
-def take_job(giver: SpanContext | None) -> bool:
-    """Returns false in an open request. A worker may have kept the context of a request that is over."""
-    own = current()
+def take_job(giver: SpanContext | None, own: SpanContext) -> bool:
+    """Returns false in an open request. `own` is current, and may be of a request that is over."""
     if not own.is_valid:
         if giver or handoffs.has_giver():
             contexts.attach(handoffs.given_by(giver, contexts.get_current()))

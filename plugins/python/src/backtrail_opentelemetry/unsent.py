@@ -3,10 +3,10 @@
 import functools
 from types import ModuleType
 from typing import Any
-from weakref import WeakKeyDictionary
 
 from opentelemetry.trace import get_current_span
 
+from . import api
 from .patches import on_import
 from .spans import Span
 
@@ -18,8 +18,8 @@ _TIMEOUTS = {
     "urllib3.exceptions.EmptyPoolError",
 }
 
-#: True once a try has left. False if aiohttp has got no connection before that.
-_has_left = WeakKeyDictionary[Span, bool]()
+#: A span's attribute. True once a try has left. False if aiohttp has got no connection before that.
+_HAS_LEFT = "_backtrail_has_left"
 
 
 def install() -> None:
@@ -31,7 +31,7 @@ def install() -> None:
 
 def is_unsent(span: Span, error: BaseException | None) -> bool:
     """For a client's span and the exception that is ending it. False if that is not known."""
-    return not _has_left.get(span, f"{type(error).__module__}.{type(error).__name__}" not in _TIMEOUTS)
+    return not vars(span).get(_HAS_LEFT, f"{type(error).__module__}.{type(error).__name__}" not in _TIMEOUTS)
 
 
 def _watch_sending(kind: type, method: str) -> None:
@@ -46,8 +46,8 @@ def _watch_sending(kind: type, method: str) -> None:
 
 
 def _note_leaving() -> None:
-    if isinstance(span := get_current_span(), Span):
-        _has_left[span] = True
+    if isinstance(span := api.get_current().get(api.span_key), Span):
+        vars(span)[_HAS_LEFT] = True
 
 
 def _watch_httpcore(module: ModuleType) -> None:
@@ -81,7 +81,7 @@ def _watch_connecting(module: ModuleType) -> None:
             return await stock_connect(*args, **kwargs)
         except BaseException:
             if isinstance(span, Span):
-                _has_left.setdefault(span, False)
+                vars(span).setdefault(_HAS_LEFT, False)
             raise
 
     module.BaseConnector.connect = connect
