@@ -1,8 +1,9 @@
 "use strict";
-// The Node service of run.py, which does what services.py does. With no port it times a batch of spans for each line of input.
+// The Node service of plugins/cases/bench.py. With no arguments it times a batch of spans for each line of input, for run.py.
 
-const [port, client, hasLayers] = process.argv.slice(2);
-if (process.env.OTEL_SERVICE_NAME) {
+const [client, hasLayers] = process.argv.slice(2);
+const isTraced = process.env.TRACING !== "none";
+if (isTraced) {
   const { ExpressInstrumentation } = require("@opentelemetry/instrumentation-express");
   const { HttpInstrumentation } = require("@opentelemetry/instrumentation-http");
   const { UndiciInstrumentation } = require("@opentelemetry/instrumentation-undici");
@@ -11,6 +12,7 @@ if (process.env.OTEL_SERVICE_NAME) {
   new (require("@opentelemetry/sdk-node").NodeSDK)({ instrumentations }).start();
 }
 const http = require("node:http");
+const { setTimeout: sleep } = require("node:timers/promises");
 const { trace } = require("@opentelemetry/api");
 
 const tracer = trace.getTracer("rates");
@@ -28,27 +30,41 @@ const ATTRIBUTES = {
   "lane.destination": "lyon-depot-11",
 };
 
+/** Each reads a URL, and gives its status. */
 const clients = {
-  fetch: async (url) => (await fetch(url)).text(),
-  http: (url) =>
-    new Promise((resolve, reject) => {
-      let text = "";
-      http.get(url, (response) => response.on("data", (part) => (text += part)).on("end", () => resolve(text))).on("error", reject);
-    }),
+  fetch: (url) => fetch(url).then((response) => response.text().then(() => response.status)),
+  http: (url) => new Promise((resolve, reject) => http.get(url, (response) => response.resume().on("end", () => resolve(response.statusCode))).on("error", reject)),
 };
+
+/** Spins. A pause between two looks at the clock is another's time, and does not count. */
+function compute(microseconds) {
+  let state = 1;
+  for (let leftMs = microseconds / 1000, last = performance.now(); leftMs > 0; ) {
+    // Each look leaves garbage, so these steps lie between two.
+    for (let round = 0; round < 1500; round++) state = Math.imul(state ^ (state >>> 15), 0x2c1b3c6d) >> 1;
+    const step = performance.now() - last;
+    last += step;
+    leftMs -= step < 0.01 ? step : 0;
+  }
+  return state;
+}
 
 function serve() {
   const app = require("express")();
-  let requests = 0;
-  app.get("/rates/:shipment", async (request, response) => {
-    for (let lookups = requests++ % 3 ? 1 : 2; lookups > 0 && process.env.OTEL_SERVICE_NAME; lookups--) {
-      tracer.startActiveSpan("look up", { attributes: ATTRIBUTES }, (span) => span.end());
+  app.get("/*plan", async (request, response) => {
+    const words = request.params.plan;
+    let [status, cents] = [200, 1250];
+    while (words.length > 0) {
+      const step = words.shift();
+      if (step === "price" && isTraced) tracer.startActiveSpan("look up", { attributes: ATTRIBUTES }, (span) => span.end());
+      else if (step === "compute") cents = compute(Number(words.shift()));
+      else if (step === "wait") await sleep(Number(words.shift()));
+      else if (step === "call") status = await clients[client](`http://${words.splice(0).join("/")}`);
     }
-    for (const end = performance.now() + request.query.spin_us / 1000; performance.now() < end; );
-    const cents = Number(await clients[client](`${process.env.CALLEE}/tariffs/${request.params.shipment}`));
-    response.status(request.params.shipment === "bad" ? 500 : 200).json({ cents });
+    response.status(status).json({ cents });
   });
-  app.listen(port, "127.0.0.1").keepAliveTimeout = 0;
+  const server = app.listen(0, "127.0.0.1", () => console.log(`listening 127.0.0.1:${server.address().port}`));
+  server.keepAliveTimeout = 0;
 }
 
 function timeSpans() {
@@ -69,5 +85,5 @@ function timeSpans() {
   });
 }
 
-if (port) serve();
+if (client) serve();
 else timeSpans();

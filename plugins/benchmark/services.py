@@ -1,7 +1,8 @@
-"""What `run.py` measures: two services that know nothing of Backtrail, and a loop of bare spans."""
+"""Two services for `plugins/cases/bench.py`, which know nothing of Backtrail, and a loop of bare spans for `run.py`."""
 
-import itertools
+import asyncio
 import os
+import socket
 import sys
 import time
 from typing import Any
@@ -20,31 +21,49 @@ ATTRIBUTES: dict[str, Any] = {
     "shipper.account": "shipper_51c0ffee42aa",
 }
 SPANS_A_TURN = 2000
+MOST_OPEN = 128
 
-tracer, numbers = trace.get_tracer("rates"), itertools.count()
+tracer, is_traced = trace.get_tracer("rates"), os.environ.get("TRACING") != "none"
 
 
-def work(shipment: str, spin_us: int) -> None:
-    """With the server's and the client's spans, a request has 3.33 on average."""
-    for _ in range(2 if next(numbers) % 3 == 0 else 1):
-        with tracer.start_as_current_span("find lane", attributes=ATTRIBUTES | {"shipment.id": shipment}):
-            pass
-    until = time.perf_counter() + spin_us / 1e6
-    while time.perf_counter() < until:
-        pass
+def compute(left_ns: int) -> None:
+    """Spins. A pause between two looks at the clock is another's time, and does not count."""
+    last = time.perf_counter_ns()
+    while left_ns > 0:
+        step = time.perf_counter_ns() - last
+        last += step
+        left_ns -= step if step < 10_000 else 0
+
+
+def work(plan: str) -> tuple[float, str | None]:
+    """Takes the plan's `price` and `compute` steps. Returns the seconds to wait, and the URL to call after that."""
+    steps, _, target = plan.partition("call/")
+    words, seconds = iter(steps.split("/")), 0.0
+    for word in words:
+        if word == "price" and is_traced:
+            with tracer.start_as_current_span("find lane", attributes=ATTRIBUTES | {"shipment.id": plan}):
+                pass
+        elif word == "compute":
+            compute(int(next(words)) * 1000)
+        elif word == "wait":
+            seconds = int(next(words)) / 1000
+    return seconds, f"http://{target}" if target else None
 
 
 def flask_app() -> Any:
     import flask
     import requests
 
-    app, session, callee = flask.Flask("rates"), requests.Session(), os.environ["CALLEE"]
+    app, session = flask.Flask("rates"), requests.Session()
     session.trust_env = False
+    session.mount("http://", requests.adapters.HTTPAdapter(pool_maxsize=MOST_OPEN))
 
-    @app.get("/rates/<shipment>")
-    def rate(shipment: str) -> tuple[dict[str, object], int]:
-        work(shipment, int(flask.request.args["spin_us"]))
-        return {"cents": session.get(f"{callee}/{shipment}").json()}, 500 if shipment == "bad" else 200
+    @app.get("/<path:plan>")
+    def run(plan: str) -> tuple[dict[str, int], int]:
+        seconds, url = work(plan)
+        if seconds:
+            time.sleep(seconds)
+        return {"cents": 1250}, session.get(url).status_code if url else 200
 
     return app
 
@@ -53,15 +72,36 @@ def fastapi_app() -> Any:
     import fastapi
     import httpx
 
-    app, client, callee = fastapi.FastAPI(), httpx.AsyncClient(trust_env=False), os.environ["CALLEE"]
+    app, client = fastapi.FastAPI(), httpx.AsyncClient(trust_env=False, timeout=None)
 
-    @app.get("/rates/{shipment}")
-    async def rate(shipment: str, spin_us: int, response: fastapi.Response) -> dict[str, object]:
-        work(shipment, spin_us)
-        response.status_code = 500 if shipment == "bad" else 200
-        return {"cents": (await client.get(f"{callee}/{shipment}")).json()}
+    @app.get("/{plan:path}")
+    async def run(plan: str, response: fastapi.Response) -> dict[str, int]:
+        seconds, url = work(plan)
+        if seconds:
+            await asyncio.sleep(seconds)
+        response.status_code = (await client.get(url)).status_code if url else 200
+        return {"cents": 1250}
 
     return app
+
+
+def serve(framework: str) -> None:
+    """Becomes the framework's usual server, with one worker."""
+    listener = socket.create_server(("127.0.0.1", 0))
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    listener.set_inheritable(True)
+    print(f"listening 127.0.0.1:{listener.getsockname()[1]}", flush=True)
+    here, number = os.path.dirname(os.path.abspath(__file__)), listener.fileno()
+    servers = {
+        "flask": f"gunicorn services:flask_app() --bind fd://{number} --threads {MOST_OPEN} --keep-alive 3600 "
+        "--timeout 0 --no-control-socket --chdir",
+        "fastapi": f"uvicorn --factory services:fastapi_app --fd {number} --timeout-keep-alive 3600 "
+        "--no-access-log --app-dir",
+    }
+    command = [sys.executable, "-m", *servers[framework].split(), here]
+    if is_traced:
+        command.insert(0, os.path.join(os.path.dirname(sys.executable), "opentelemetry-instrument"))
+    os.execv(command[0], command)
 
 
 def make_spans() -> None:
@@ -79,4 +119,7 @@ def make_spans() -> None:
 
 
 if __name__ == "__main__":
-    make_spans()
+    if len(sys.argv) > 1:
+        serve(sys.argv[1])
+    else:
+        make_spans()

@@ -1,6 +1,7 @@
 //! The Rust service of the cases that all languages share. plugins/cases/README.md says what it must do.
 
 use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes};
 use axum::extract::State;
@@ -20,9 +21,10 @@ use tower::{Layer, ServiceExt};
 static CLIENT: LazyLock<Client<HttpConnector, Body>> =
     LazyLock::new(|| Client::builder(TokioExecutor::new()).build_http());
 static RELEASED: Notify = Notify::const_new();
+static IS_TRACED: LazyLock<bool> = LazyLock::new(|| std::env::var("TRACING").as_deref() != Ok("none"));
 
 async fn run(State(recorder): State<Recorder>, uri: Uri) -> Response {
-    let plan = &uri.path()[1..];
+    let plan = work(&uri.path()[1..]).await;
     let (step, rest) = plan.split_once('/').unwrap_or((plan, ""));
     let target = rest.to_owned();
     match step {
@@ -57,6 +59,63 @@ async fn run(State(recorder): State<Recorder>, uri: Uri) -> Response {
     if has_failed { StatusCode::INTERNAL_SERVER_ERROR } else { StatusCode::OK }.into_response()
 }
 
+/// Takes the benchmarks' steps, and returns the rest of the plan.
+async fn work(mut plan: &str) -> &str {
+    while let Some((step, rest)) = plan.split_once('/') {
+        let counted = rest.split_once('/').and_then(|(count, rest)| Some((count.parse::<u64>().ok()?, rest)));
+        plan = match (step, counted) {
+            ("price", _) => {
+                price(rest);
+                rest
+            }
+            ("compute", Some((microseconds, rest))) => {
+                compute(Duration::from_micros(microseconds));
+                rest
+            }
+            ("wait", Some((milliseconds, rest))) => {
+                tokio::time::sleep(Duration::from_millis(milliseconds)).await;
+                rest
+            }
+            _ => break,
+        };
+    }
+    plan
+}
+
+/// Spins. A pause between two looks at the clock is another's time, and does not count.
+fn compute(mut left: Duration) {
+    let mut last = Instant::now();
+    while !left.is_zero() {
+        let step = last.elapsed();
+        last += step;
+        if step < Duration::from_micros(10) {
+            left = left.saturating_sub(step);
+        }
+    }
+}
+
+/// Makes a span like that of a query to a database.
+fn price(parcel: &str) {
+    if !*IS_TRACED {
+        return;
+    }
+    let mut span = span("price the parcel");
+    let texts = [
+        ("parcel.id", parcel),
+        ("parcel.service", "express"),
+        ("db.system.name", "postgresql"),
+        ("db.query.text", "SELECT cents FROM tariffs WHERE zone = $1 AND grams >= $2"),
+        ("customer.tier", "gold"),
+        ("currency", "EUR"),
+    ];
+    for (key, text) in texts {
+        span.attribute(key, text);
+    }
+    for (key, number) in [("parcel.grams", parcel.len() as i64), ("zone", 4), ("cents", 1250), ("rows", 1)] {
+        span.attribute(key, number);
+    }
+}
+
 type Part = Result<&'static str, &'static str>;
 
 /// A body with one byte, and then the rest.
@@ -79,9 +138,12 @@ fn rpc_response(messages: &'static [u8], status: u16) -> Response {
 }
 
 async fn call(target: String) -> Response {
-    let client = ClientLayer::new().layer(CLIENT.clone());
     let request = Request::get(format!("http://{target}")).body(Body::empty()).expect("the cases give valid URLs");
-    let Ok(answer) = client.oneshot(request).await else { return StatusCode::BAD_GATEWAY.into_response() };
+    let answer = match *IS_TRACED {
+        true => ClientLayer::new().layer(CLIENT.clone()).oneshot(request).await.map(|answer| answer.map(Body::new)),
+        false => CLIENT.request(request).await.map(|answer| answer.map(Body::new)),
+    };
+    let Ok(answer) = answer else { return StatusCode::BAD_GATEWAY.into_response() };
     (answer.status(), answer.into_body().collect().await.unwrap_or_default().to_bytes()).into_response()
 }
 
@@ -95,5 +157,9 @@ async fn main() -> anyhow::Result<()> {
     let unknown = async || rpc_response(&[], 12);
     let routes =
         axum::Router::new().route("/cases.Plans/Run", post(run_rpc)).route("/cases.Plans/{other}", post(unknown));
-    Ok(axum::serve(Watched::new(listener), routes.fallback(run).with_state(recorder).layer(layer)).await?)
+    let routes = routes.fallback(run).with_state(recorder);
+    if !*IS_TRACED {
+        return Ok(axum::serve(listener, routes).await?);
+    }
+    Ok(axum::serve(Watched::new(listener), routes.layer(layer)).await?)
 }

@@ -77,10 +77,9 @@ func run(ctx context.Context, plan string) (status int, body string) {
 		runtime.ReadMemStats(&stats)
 		return 200, fmt.Sprint(stats.Mallocs, stats.TotalAlloc)
 	case "compute":
-		rounds, rest, _ := strings.Cut(rest, "/")
-		sum := compute(must(strconv.Atoi(rounds)))
-		status, _ = run(ctx, rest)
-		return status, strconv.FormatUint(sum, 10)
+		microseconds, rest, _ := strings.Cut(rest, "/")
+		compute(time.Duration(must(strconv.Atoi(microseconds))) * time.Microsecond)
+		return run(ctx, rest)
 	}
 	return 200, ""
 }
@@ -131,10 +130,12 @@ func price(ctx context.Context, parcel string) {
 	span.End()
 }
 
-func compute(rounds int) uint64 {
-	state := uint64(1)
-	for range rounds {
-		state = (state ^ state>>29) * 6364136223846793005
+// compute spins. A pause between two looks at the clock is another's time, and does not count.
+func compute(left time.Duration) {
+	for last := time.Now(); left > 0; {
+		step := time.Since(last)
+		if last = last.Add(step); step < 10*time.Microsecond {
+			left -= step
+		}
 	}
-	return state
 }

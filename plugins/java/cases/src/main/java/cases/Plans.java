@@ -72,9 +72,17 @@ final class Plans {
                 ((OpenTelemetrySdk) telemetry).close();
                 yield run(rest);
             }
+            case "wait" -> {
+                sleep(Integer.parseInt(split(rest)[0]));
+                yield run(split(rest)[1]);
+            }
+            case "price" -> {
+                price(rest);
+                yield run(rest);
+            }
             case "compute" -> {
-                long sum = compute(Integer.parseInt(split(rest)[0]));
-                yield new Answer(run(split(rest)[1]).status(), Long.toString(sum));
+                compute(Integer.parseInt(split(rest)[0]));
+                yield run(split(rest)[1]);
             }
             default -> {
                 start(step, rest);
@@ -139,12 +147,38 @@ final class Plans {
         return propagator.extract(Context.root(), headers, new Getter());
     }
 
-    private static long compute(int rounds) {
-        long state = 1;
-        for (int round = 0; round < rounds; round++) {
-            state = (state ^ state >>> 29) * 6364136223846793005L;
+    /** Makes a span like that of a query to a database. */
+    private void price(String parcel) {
+        tracer.spanBuilder("price the parcel")
+                .setAttribute("parcel.id", parcel)
+                .setAttribute("parcel.service", "express")
+                .setAttribute("parcel.grams", parcel.length())
+                .setAttribute("db.system.name", "postgresql")
+                .setAttribute("db.query.text", "SELECT cents FROM tariffs WHERE zone = $1 AND grams >= $2")
+                .setAttribute("customer.tier", "gold")
+                .setAttribute("zone", 4)
+                .setAttribute("currency", "EUR")
+                .startSpan()
+                .setAttribute("cents", 1250)
+                .setAttribute("rows", 1)
+                .end();
+    }
+
+    private static void sleep(int milliseconds) {
+        try {
+            Thread.sleep(milliseconds);
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
         }
-        return state;
+    }
+
+    /** Spins. A pause between two looks at the clock is another's time, and does not count. */
+    private static void compute(int microseconds) {
+        for (long leftNs = microseconds * 1000L, last = System.nanoTime(); leftNs > 0; ) {
+            long step = System.nanoTime() - last;
+            last += step;
+            leftNs -= step < 10_000 ? step : 0;
+        }
     }
 
     private static final class Getter implements TextMapGetter<Function<String, String>> {
