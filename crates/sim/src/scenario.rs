@@ -290,7 +290,16 @@ impl Scenario {
         (workload.visits.1, workload.spans_per_visit) = (workload.visits.1.min(6), (1, 4));
         workload.hops.extend([Hop::Redelivered].iter().chain(OPEN_HOPS.choose(rng)));
         scenario.faults.truncate(usize::from(rng.random_bool(0.3)));
-        for host in (0..scenario.hosts).take(rng.random_range(1..=3)) {
+        let mut starved = rng.random_range(1..=3);
+        // Only a trace that could be complete can be falsely so. In half of the seeds, nothing else stands in its way.
+        if rng.random() {
+            (scenario.hosts, scenario.pool_bytes, scenario.export_wait, starved) = (3, 64 << 20, true, 1);
+            (workload.services, workload.loose_services, workload.ringless_services) = (3, 0, 0);
+            (workload.visits, workload.hops, workload.flagged) = ((2, 2), vec![Hop::Redelivered], 1.0);
+            (workload.requests, workload.busy_hosts, workload.late) = (4 * workload.requests, 0, 0.0);
+            scenario.faults.clear();
+        }
+        for host in (0..scenario.hosts).take(starved) {
             // The product halves its slice four times at most, but a real storm has a hundred times these pieces.
             let kind = FaultKind::StarveAgent {
                 per_message: rng.random_range(2 * MS..60 * MS),

@@ -25,7 +25,7 @@ const STALLING_SEEDS: u64 = 60;
 const CHURNING_SEEDS: u64 = 60;
 const WATCHING_SEEDS: u64 = 12;
 const SLOW_SEEDS: u64 = 30;
-const STARVED_SEEDS: u64 = 40;
+const STARVED_SEEDS: u64 = 100;
 
 fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
     run(&Scenario::of_seed(seed), bug, None)
