@@ -92,8 +92,8 @@ pub struct Args {
     cap: Option<f64>,
 
     /// In storm-starved: the seconds that a starved agent waits for each that it runs. The default is 2 at full size,
-    /// scaled to a hot agent that has about an eighth of that work
-    #[arg(long, value_name = "N", default_value_t = 22.0, value_parser = positive)]
+    /// scaled to a hot agent that has about a twelfth of that work
+    #[arg(long, value_name = "N", default_value_t = 36.0, value_parser = positive)]
     wait_factor: f64,
 
     /// In storm-starved: the control's microseconds of CPU for a trace, if you know them [default: measured]
@@ -353,7 +353,8 @@ impl<'a> Run<'a> {
         let place = |host| if is_apart && self.size.victims.contains(&host) { VICTIMS } else { CHECKER };
         let victims_address = is_apart.then(free_address).transpose()?;
         let streams = (self.scenario.streams)(&self.size);
-        let peak_rps = Stream::peak_per_s(&streams);
+        // The player must keep its pace among coordinators that a fault has made twice as busy.
+        let peak_rps = Stream::peak_per_s(&streams) * if self.scenario.starves() { 2.0 } else { 1.0 };
         let script = Script {
             seed: self.setting.seed,
             streams,

@@ -169,6 +169,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "storm-starved",
         about: "The storm while the agents of the hottest hosts, one in 40, are short of CPU; a control runs first",
+        rps_per_host: 25.0,
         victims: |hosts| hosts.div_ceil(40),
         steps: &[Step(0.0, Starve, Agents)],
         coordinators: 3,
