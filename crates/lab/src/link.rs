@@ -17,7 +17,7 @@ use crate::player::Message;
 use crate::truth::Facts;
 use crate::usage::Usage;
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const MAX_FRAME: usize = 256 << 20;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(100);

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use crate::check::audit::{Audit, Audited};
+use crate::check::drain::{Pending, drain};
 use crate::check::expectations::Evidence;
 use crate::check::gates::{Gate, Storm, load_readings};
 use crate::check::misses::Misses;
@@ -70,7 +71,7 @@ impl Trial {
             subject,
             watched,
             mut circumstances,
-            setting,
+            mut setting,
             timeline,
             expects,
             delays,
@@ -109,6 +110,9 @@ impl Trial {
             eprintln!("By the polls alone, {:.1} s after the load:\n{}", since(&subject, ended_s), report.figures());
         }
 
+        if setting.machines > 1 && setting.timed {
+            setting.drained = Some(drain(&subject, ended_s).await);
+        }
         let (stores, api) = (subject.stores.all(), &subject.store_api);
         let are_ready =
             join_all(stores.iter().map(|store| eventually(STORE_RETURN.min(time), || api.is_ready(store)))).await;
@@ -132,6 +136,9 @@ impl Trial {
                 Ok(wrong) => findings.merge(wrong),
                 Err(error) => findings.add(Promise::Scenario, "corrections not checked", format!("{error:#}")),
             }
+        }
+        if let Some(late) = setting.drained.filter(|it| it.after_s > SETTLE_S || it.left != Pending::default()) {
+            findings.add(Promise::Counted, "work pending after the time to settle", late.to_string());
         }
         troubles.into_iter().for_each(|(kind, detail)| findings.add(Promise::Scenario, kind, detail));
         absent.into_iter().for_each(|(store, _)| findings.add(Promise::Scenario, "store node not ready", store));

@@ -18,7 +18,8 @@ use crate::watch::{Read, Subject, Watched};
 /// A first read that takes longer than this, and so much more for each span, is made again on another connection.
 const SLOW_READ: (Duration, Duration) = (Duration::from_secs(3), Duration::from_micros(50));
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Fate {
     Stored,
     Refused,
@@ -76,7 +77,8 @@ pub struct Audited {
     pub unflagged_checked: u64,
     /// The number of first revisions that have each reason.
     pub gaps: BTreeMap<String, u64>,
-    /// For each reason that a lookup gave, the number of refused traces. The store keeps only some of their IDs.
+    /// For each reason that a lookup gave, the number of refused traces. The store keeps only some of their IDs, and the
+    /// others count as `unknown`.
     pub refusals: BTreeMap<String, u64>,
 }
 
@@ -234,8 +236,9 @@ impl Audit {
     fn count(&self, audited: &mut Audited, key: Key, case: &Case<'_>, fate: Fate, revisions: [&Revision<'_>; 2]) {
         let latest = revisions[1];
         audited.unflagged_stored += u64::from(case.triggers.is_empty() && matches!(fate, Fate::Stored | Fate::Expired));
-        if let Some(reason) = latest.head.reason.as_ref().filter(|_| fate == Fate::Refused) {
-            *audited.refusals.entry(reason.clone()).or_default() += 1;
+        if fate == Fate::Refused {
+            *audited.refusals.entry(latest.head.reason.as_ref().unwrap_or(&latest.head.state).clone()).or_default() +=
+                1;
         }
         audited.later_revisions += u64::from(latest.head.revision > 1);
         audited.spans_checked += latest.tally.visits.iter().map(|visit| u64::from(visit.spans)).sum::<u64>();

@@ -83,8 +83,8 @@ async fn stored_since_census(ledger: &Ledger, audit: &Audit, audited: &Audited, 
         assumed.into_iter().zip(stamps).filter_map(|(key, stamps)| Some((key, stamps.first()?.stored_at)))
     {
         if first > due {
-            let detail = format!("{} was stored only after the time to settle", audit.subject.schedule.trace(key));
-            findings.add(Promise::Counted, "neither stored nor refused", detail);
+            let detail = audit.subject.schedule.trace(key).to_string();
+            findings.add(Promise::Counted, "stored only after the time to settle", detail);
         }
         stored.push(key);
     }

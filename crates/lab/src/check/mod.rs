@@ -5,6 +5,7 @@ pub mod audit;
 mod census;
 mod corrections;
 pub mod deadlines;
+pub mod drain;
 pub mod expectations;
 mod findings;
 mod gaps;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
@@ -12,7 +13,7 @@ use super::Promise;
 use super::audit::{Audit, Audited, Look, Outcome};
 use crate::load::Key;
 use crate::random::mix;
-use crate::truth::Book;
+use crate::truth::{Book, Page};
 
 /// Past this many pages, the other store nodes are compared on an even sample of this many.
 const PAGES_COMPARED: usize = 256;
@@ -28,7 +29,7 @@ const LEAST_LOOKUPS_PER_S: u64 = 500_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// No page is begun after this. Pages are taken in no order, so those read by then are an even sample.
+    /// No batch of the sample is begun after this.
     pub sample_until: Instant,
     /// Until then, what is merely not there yet is looked for again.
     pub settle_until: Instant,
@@ -70,17 +71,22 @@ impl Audit {
         audited
     }
 
-    /// Reads pages until the time is up, without the `suspects`.
+    /// Reads batches until the time is up, without the `suspects`. Each batch is spread over the whole load, so that a few
+    /// of them are a fair sample of a run whose troubles come and go.
     async fn sample(self: &Arc<Self>, suspects: &[Key]) -> Audited {
         let (book, streams) = (&self.watched.book, &self.subject.schedule.streams);
-        let mut pages: Vec<u64> = book.pages.keys().copied().step_by(self.one_in).collect();
         // A stream of a few extreme requests would be missed by any sample, so it goes first.
         let few = (0..streams.len()).filter(|&stream| streams[stream].requests() <= Book::PAGE);
         let few: Vec<u64> = few.map(|stream| Key::new(stream, 0).bits() / Book::PAGE).collect();
-        pages.sort_by_key(|page| (!few.contains(page), mix(*page, 0)));
-        let keys = |page| book.pages[&page].keys().filter(|key| suspects.binary_search(key).is_err()).collect();
+        let keys = |page: &Page| Vec::from_iter(page.keys().filter(|key| suspects.binary_search(key).is_err()));
+        let (first, rest): (Vec<_>, Vec<_>) = book.pages.iter().partition(|(page, _)| few.contains(page));
+        let all: Vec<Key> = rest.par_iter().flat_map_iter(|(_, page)| keys(page)).collect();
+        let mut offsets = Vec::from_iter((0..rest.len()).step_by(self.one_in));
+        offsets.sort_by_key(|&offset| mix(offset as u64, 0));
+        let spread = |offset: usize| Vec::from_iter(all.iter().skip(offset).step_by(rest.len()).copied());
+        let batches = first.into_iter().map(|(_, page)| keys(page)).chain(offsets.into_iter().map(spread));
         // More than the cores, since each waits for the network.
-        self.read(pages.into_iter().map(keys), 2 * crate::cores().min(8), Some(self.limits.sample_until)).await
+        self.read(batches, 2 * crate::cores().min(8), Some(self.limits.sample_until)).await
     }
 
     /// Reads batches of keys, and begins none after `until`.

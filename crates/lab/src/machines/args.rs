@@ -147,6 +147,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
 
+    /// On the checker: write every coordinator's metrics here, as a line of JSON for each second
+    #[arg(long, value_name = "FILE")]
+    pub metrics: Option<PathBuf>,
+
     #[command(flatten)]
     pub checking: Checking,
 

@@ -12,12 +12,14 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::Machine;
 use super::presence::Presence;
 use crate::check::Circumstances;
-use crate::cluster::{eventually, product};
+use crate::cluster::{Node, eventually, product};
 use crate::link::{self, Bulletin, Packet};
 use crate::report::Setting;
+use crate::run::series;
 use crate::scenario::{Act, Step, WARM_UP_S, Who};
 use crate::truth::{Facts, NEVER};
 use crate::usage::Usage;
+use crate::usage::machine::MachineTime;
 use crate::verdict::Trial;
 use crate::watch::{Stores, Subject, Watcher};
 
@@ -56,8 +58,12 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
 
     let (facts, received) = unbounded_channel();
     let watcher = Watcher::start(subject.clone(), received);
-    let ((presences, usage), rebuild) =
-        tokio::join!(gather(machine, bulletins, facts), await_rebuild(machine, &subject));
+    let followed = layout.nodes(Role::Coordinator).filter(|_| args.metrics.is_some());
+    let followed = Vec::from_iter(followed.map(|it| Node { http: it.url(), name: it.name, ..Node::default() }));
+    let recorded = series::record(&subject, &followed, |_| 0.0, programme.stop_s as u32, args.metrics.as_deref());
+    let ((presences, usage), rebuild, recorded) =
+        tokio::join!(gather(machine, bulletins, facts), await_rebuild(machine, &subject), recorded);
+    recorded?;
     let watched = watcher.finish(!args.checking.untimed).await?;
 
     for store in layout.nodes(Role::Store) {
@@ -69,7 +75,10 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
     }
     let (circumstances, mut faults) = circumstances(machine, &presences);
     faults.extend(rebuild.flatten().map(|ms| format!("{ms} ms: every replica had been rebuilt")));
+    let time =
+        |(index, presence): (u32, &Presence)| Some(MachineTime::of(index, layout.role(index)?.name(), &presence.ticks));
     let setting = Setting {
+        by_machine: (0..).zip(&presences).filter_map(time).collect(),
         scenario: programme.scenario.name.into(),
         seed: part.script.seed,
         seconds: programme.size.seconds,

@@ -4,6 +4,7 @@ use crate::check::Harm;
 use crate::cluster::Death;
 use crate::link::Bulletin;
 use crate::truth::NEVER;
+use crate::usage::machine::Ticks;
 
 /// Bulletins come five times a second, so this is several missed in a row.
 pub const SILENCE_MS: u32 = 1500;
@@ -19,6 +20,8 @@ pub struct Presence {
     harms: Vec<Harm>,
     /// Nodes that ended while the machine ran on, and when that was noticed.
     pub deaths: Vec<(u32, Death)>,
+    /// For each second that it reported.
+    pub ticks: Vec<Ticks>,
 }
 
 impl Presence {
@@ -31,6 +34,7 @@ impl Presence {
         }
         (self.next_sequence, self.sent_ms, self.heard_ms) = (bulletin.sequence + 1, bulletin.sent_ms, now_ms);
         self.deaths.extend(bulletin.deaths.iter().map(|death| (bulletin.sent_ms, death.clone())));
+        self.ticks.extend(bulletin.usage.iter().map(|usage| usage.ticks));
         self.is_done = bulletin.is_last;
     }
 

@@ -11,6 +11,7 @@ use serde::Serialize;
 use crate::api::Pool;
 use crate::check::audit::{Audit, Audited, Fate, Outcome};
 use crate::check::deadlines::{self, DEADLINE_MS};
+use crate::check::drain::Drained;
 use crate::check::gates::{Gate, Reading};
 use crate::check::ledger::Accounts;
 use crate::check::misses::Misses;
@@ -18,6 +19,7 @@ use crate::check::{Findings, Promise};
 use crate::run::{Cap, Starved};
 use crate::scenario::REAL_RPS_PER_HOST;
 use crate::truth::NEVER;
+use crate::usage::machine::MachineTime;
 use crate::usage::steady::Steady;
 use crate::usage::{ROLES, Timeline, Usage};
 use crate::watch::{OwnWork, Polling, Work, is_finely_polled};
@@ -58,6 +60,9 @@ pub struct Setting {
     pub light_hosts: bool,
     pub steady: Option<Steady>,
     pub starved: Option<Starved>,
+    /// These two are only of a run across machines.
+    pub by_machine: Vec<MachineTime>,
+    pub drained: Option<Drained>,
 }
 
 /// The bound on the coordinators, in a scenario of pressure.
@@ -175,6 +180,8 @@ pub struct LoadReport {
 #[derive(Clone, Debug, Serialize)]
 pub struct Checked {
     pub share_of_flagged: f64,
+    /// What became of the requests that were read back.
+    pub fates: BTreeMap<Fate, u64>,
     pub spans: u64,
     pub traces_on_every_store: u64,
     pub unflagged_requests: u64,
@@ -436,7 +443,9 @@ impl Report {
         let mut shown_ms: Vec<u32> = audit.watched.shown.iter().map(|shown| shown.after_ms).collect();
         let pins: Vec<_> = deadlines::pins(audit, audited).collect();
         let flagged = audit.watched.flagged().count() as f64;
-        let read = audited.outcomes.iter().filter(|outcome| outcome.is_read).count();
+        let mut fates = BTreeMap::new();
+        audited.outcomes.iter().filter(|it| it.is_read).for_each(|it| *fates.entry(it.fate).or_default() += 1);
+        let read: u64 = fates.values().sum();
         let ran_on = audited.outcomes.iter().filter(|o| deadlines::ran_on(o, audit.watched.sighting(o.key)));
         Self {
             figures: those(&|_| true),
@@ -482,6 +491,7 @@ impl Report {
             by_coordinator: audit.watched.tier.by_coordinator.clone(),
             checked: Checked {
                 share_of_flagged: if flagged > 0.0 { read as f64 / flagged } else { 1.0 },
+                fates,
                 spans: audited.spans_checked,
                 traces_on_every_store: audited.compared_on_every_store,
                 unflagged_requests: audited.unflagged_checked,

@@ -124,6 +124,15 @@ impl Report {
         writeln!(f, "network   {:.2} MB/s between nodes", self.cost.network_bytes_per_s / 1e6)?;
         setting.steady.iter().try_for_each(|steady| write!(f, "{steady}"))?;
         setting.starved.iter().try_for_each(|starved| write!(f, "{starved}"))?;
+        for role in ROLES {
+            let mut own = Vec::from_iter(setting.by_machine.iter().filter(|machine| machine.role == role));
+            own.sort_by_key(|machine| Reverse(machine.stolen));
+            let each = Vec::from_iter(own.iter().map(|it| format!("{}: {}%", it.machine, it.stolen)));
+            if !each.is_empty() {
+                writeln!(f, "stolen    from {role} machines {}", each.join(", "))?;
+            }
+        }
+        setting.drained.iter().try_for_each(|drained| writeln!(f, "drain     {drained}"))?;
         writeln!(f, "rings     {} overflowed", load.hosts_whose_ring_overflowed)
     }
 }
@@ -154,7 +163,8 @@ impl fmt::Display for Report {
         self.write_figures(f)?;
         let checked = &self.checked;
         let (spans, unflagged, pins, reads) = (checked.spans, checked.unflagged_requests, checked.pins, checked.reads);
-        write!(f, "checked   {:.1}% of the flagged traces: {spans} spans; ", 100.0 * checked.share_of_flagged)?;
+        let (percent, fates) = (100.0 * checked.share_of_flagged, &checked.fates);
+        write!(f, "checked   {percent:.1}% of the flagged traces, {fates:?}: {spans} spans; ")?;
         writeln!(f, "{unflagged} unflagged requests, {pins} pins, {reads} reads under load")?;
         for reading in &self.gate_readings {
             writeln!(

@@ -8,7 +8,7 @@ mod light;
 mod network;
 mod refusals;
 mod saboteur;
-mod series;
+pub(crate) mod series;
 mod slowness;
 mod starved;
 

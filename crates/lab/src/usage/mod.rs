@@ -1,5 +1,6 @@
 //! What each role costs, read from the kernel once a second.
 
+pub mod machine;
 pub mod sockets;
 pub mod steady;
 
@@ -10,6 +11,7 @@ use backtrail_node::Role;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
+use self::machine::Ticks;
 use crate::truth::Clock;
 
 /// The product's roles in the order of [`Role`], then the lab itself.
@@ -26,6 +28,8 @@ pub struct Usage {
     pub largest_process: [u64; 4],
     /// Both ways, on the connections that the role accepts from other nodes.
     pub network: [u64; 4],
+    /// Of the whole machine that reports it. A [`Timeline`] does not sum these.
+    pub ticks: Ticks,
 }
 
 /// The usage of all machines, by second.
@@ -63,6 +67,7 @@ struct Counters {
     processes: HashMap<u32, (usize, u64)>,
     ports: HashMap<u16, usize>,
     connections: HashMap<u64, u64>,
+    ticks: Ticks,
 }
 
 /// Follows the processes and ports that it is told of.
@@ -118,8 +123,9 @@ impl Meter {
     }
 
     fn read(&self, second: u32) -> Usage {
-        let Counters { processes, ports, connections } = &mut *self.counters();
-        let mut usage = Usage { second, ..Usage::default() };
+        let Counters { processes, ports, connections, ticks } = &mut *self.counters();
+        let before = std::mem::replace(ticks, Ticks::read());
+        let mut usage = Usage { second, ticks: ticks.since(before), ..Usage::default() };
         processes.retain(|&pid, (role, last_ticks)| {
             let Some((ticks, bytes)) = process_counts(pid) else { return false };
             let used = ticks.saturating_sub(std::mem::replace(last_ticks, ticks));
