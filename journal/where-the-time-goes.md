@@ -195,3 +195,9 @@ Six sampled traces of the healthy run had a live host's spans in no revision. Th
 2. **The first five seconds of a failover.** Four good survivors carry the storm afterwards, at 20,000 traces a second each and with a quarter of their machines idle. But the 44,000 traces that each inherits need about 560 MB more, and a survivor on a slower machine passes its overload to the others.
 3. **A hot host's agent has one thread.** It took 0.7 of a core at twice the storm, with no unflagged requests.
 4. **The machines.** In every run some machine of hosts lost a quarter to a half of its time, and which one changed from run to run. Choosing the best ones beforehand did not help.
+
+## The seventh question: is a late host now cheap?
+
+[One machine can show starved hosts](starved-hosts-in-the-lab.md), but only with a fault that we scaled by hand, at a fifteenth of the rate. It has no 2,000 links on each coordinator, and no zone's loss at the peak.
+So: **on machines that lose time as they please, does 0.9.0 store the healthy storm whole in 10 s, what does a zone's loss then cost, and does every sampled request have an outcome once the run has drained?**
+d851fbb3 runs on the same machines in turn, so that the machines' share is known. The unthinned storm needs the same 75 machines of 8 cores as before. Nine small machines rehearse the scripts first.
