@@ -6,7 +6,7 @@
 //! 64 KiB   chunks, in units of 1/128 of the ring:
 //!            3 trigger lanes of 1 unit, one a class
 //!           43 small chunks of 1 unit, where threads start; the last now holds the table of `open_visits`
-//!            5 large chunks of 8, 8, 16, 16 and 32 units, for large spans and for bursts
+//!            5 large chunks of 8, 8, 16, 16 and 32 units, for large spans and for bursts; the second now holds the set of `drops`
 //!            2 units of templates: `backtrail_span` definitions, each after a u16 length
 //! ```
 //!
@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 use backtrail_model::Class;
 
 use crate::cursor::Cursor;
+use crate::drops::DropWords;
 use crate::listing::ListingWords;
 
 /// The last byte is the version.
@@ -34,6 +35,7 @@ pub const SMALL_CHUNKS: usize = 43;
 pub const VISITS_CHUNK: usize = LANES + SMALL_CHUNKS - 1;
 /// In a sparse ring, this large chunk takes records only from a lane that [may use it](crate::Lane::may_use_reserve).
 pub const RESERVE_CHUNK: usize = LANES + SMALL_CHUNKS;
+pub const DROPS_CHUNK: usize = RESERVE_CHUNK + 1;
 const LARGE_UNITS: [usize; 5] = [8, 8, 16, 16, 32];
 pub const CHUNKS: usize = LANES + SMALL_CHUNKS + LARGE_UNITS.len();
 pub const ALL_CHUNKS: u64 = (1 << CHUNKS) - 1;
@@ -67,6 +69,8 @@ pub struct Header {
     pub cursors: [Cursor; CHUNKS],
     /// Writer. Older writers leave it zero, and older readers do not look.
     pub listing: Line<ListingWords>,
+    /// Both sides. Likewise unknown to older ones.
+    pub drops: Line<DropWords>,
 }
 
 /// Reader: where it will be once the drain `sequence` of the pool `epoch` is committed. Sequence zero is no drain.

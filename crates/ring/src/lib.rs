@@ -6,6 +6,7 @@
 mod cursor;
 mod dead;
 mod descriptor;
+mod drops;
 mod fired;
 mod lane;
 mod layout;

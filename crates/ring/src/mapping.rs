@@ -14,7 +14,8 @@ use backtrail_model::Class;
 use libc::{c_int, c_void};
 use memmap2::{Advice, MmapOptions, MmapRaw};
 
-use crate::layout::{ALL_CHUNKS, CHUNKS_OFFSET, Geometry, Header, LANES, MAGIC, Table, VISITS_CHUNK};
+use crate::drops::Slot;
+use crate::layout::{ALL_CHUNKS, CHUNKS_OFFSET, DROPS_CHUNK, Geometry, Header, LANES, MAGIC, Table, VISITS_CHUNK};
 use crate::open_visits::Words;
 
 pub struct Mapping {
@@ -143,12 +144,24 @@ impl Mapping {
         unsafe { std::slice::from_raw_parts(self.map.as_ptr().add(start).cast(), capacity / size_of::<Words>()) }
     }
 
+    /// Whether the set of dropped traces has memory. A sparse ring gives it some at the first call.
+    pub fn provide_drop_slots(&self) -> bool {
+        self.provide(DROPS_CHUNK, 0)
+    }
+
+    pub fn drop_slots(&self) -> &[Slot] {
+        let (start, capacity) = self.geometry.place(DROPS_CHUNK);
+        // SAFETY: as in `visit_slots`.
+        unsafe { std::slice::from_raw_parts(self.map.as_ptr().add(start).cast(), capacity / size_of::<Slot>()) }
+    }
+
     /// Appends `parts` as one to the first of `chunks` that is free and has room. Returns it, and its new position.
     #[inline]
     pub fn append(&self, chunks: impl Iterator<Item = usize>, parts: &[&[u8]]) -> Option<(usize, u64)> {
         let (header, len) = (self.header(), parts.iter().map(|part| part.len() as u64).sum());
-        let (chunk, mut position) =
-            chunks.filter(|&chunk| chunk != VISITS_CHUNK && self.provide(chunk, len)).find_map(|chunk| {
+        let (chunk, mut position) = chunks
+            .filter(|&chunk| chunk != VISITS_CHUNK && chunk != DROPS_CHUNK && self.provide(chunk, len))
+            .find_map(|chunk| {
                 let capacity = self.capacity(chunk) as u64;
                 Some((chunk, header.cursors[chunk].claim(len, capacity, &header.active, 1 << chunk)?))
             })?;

@@ -6,6 +6,7 @@ use backtrail_model::record::Record;
 use backtrail_model::{Crumb, Epoch, HostId, Source, TraceId};
 use backtrail_span::Template;
 
+use crate::drops::DropReader;
 use crate::fired::{self, Fired};
 use crate::layout::{ALL_CHUNKS, CHUNKS, COUNTERS, DROPPED_RECORDS, LANES, chunks_in};
 use crate::listing::Listing;
@@ -41,6 +42,8 @@ pub struct Batch<'a> {
     pub records: &'a mut [u8],
     pub triggers: &'a [Fired],
     pub dropped_records: u64,
+    /// The traces of all those records, if the ring could name them. It may list some that an earlier batch did.
+    pub dropped_traces: Option<&'a [TraceId]>,
     /// Indexed by `Class as usize`.
     pub dropped_triggers: [u64; LANES],
     /// The ring is damaged, so an unknown number of records is lost.
@@ -63,6 +66,7 @@ pub struct Harvest {
     pub open_visits: Vec<(TraceId, u64)>,
     pub listing: Option<Listing>,
     pub dropped: [u64; COUNTERS],
+    pub dropped_traces: Option<Vec<TraceId>>,
     pub corrupt: bool,
     /// Writers moved while the cursors were read, so a record may have overtaken an earlier one of another thread.
     pub raced: bool,
@@ -74,7 +78,7 @@ impl Harvest {
         self.records.clear();
         self.triggers.clear();
         self.open_visits.clear();
-        (self.unreadable, self.listing) = (None, None);
+        (self.unreadable, self.listing, self.dropped_traces) = (None, None, None);
         (self.dropped, self.corrupt, self.raced) = ([0; COUNTERS], false, false);
     }
 
@@ -90,6 +94,7 @@ impl Harvest {
             records: &mut self.records,
             triggers: &self.triggers,
             dropped_records: self.dropped[DROPPED_RECORDS],
+            dropped_traces: self.dropped_traces.as_deref(),
             dropped_triggers: std::array::from_fn(|class| self.dropped[class]),
             corrupt: self.corrupt,
             closed,
@@ -131,6 +136,7 @@ pub struct Reader {
     unread: u64,
     was_corrupt: bool,
     counted: [u64; COUNTERS],
+    drops: DropReader,
     /// The chunks read since the last commit, and since the last audit.
     uncommitted: u64,
     lively: u64,
@@ -149,6 +155,7 @@ impl Reader {
             unread: 0,
             was_corrupt: false,
             counted: std::array::from_fn(|counter| header.counted.0[counter].load(Ordering::Relaxed)),
+            drops: DropReader::new(mapping),
             uncommitted: 0,
             lively: 0,
         }
@@ -204,11 +211,15 @@ impl Reader {
         self.was_corrupt = harvest.corrupt && self.is_partway();
         let counters = if self.is_partway() { 0 } else { COUNTERS };
         for (counter, counted) in self.counted.iter_mut().enumerate().take(counters) {
-            let dropped = header.dropped.0[counter].load(Ordering::Relaxed);
+            let dropped = header.dropped.0[counter].load(Ordering::Acquire);
             match dropped.wrapping_sub(std::mem::replace(counted, dropped)) {
                 new @ 0..MAX_PLAUSIBLE_DROPS => harvest.dropped[counter] = new,
                 _ => harvest.corrupt = true,
             }
+        }
+        if harvest.dropped[DROPPED_RECORDS] > 0 {
+            let mut traces = Vec::new();
+            harvest.dropped_traces = self.drops.read(mapping, &mut traces).then_some(traces);
         }
         if audit {
             self.audit(mapping, harvest);
@@ -316,6 +327,7 @@ impl Reader {
         for (shared, &counted) in header.counted.0.iter().zip(&self.counted) {
             shared.store(counted, Ordering::Release);
         }
+        self.drops.commit(mapping);
         header.staged.0.sequence.store(0, Ordering::Release);
     }
 }

@@ -28,7 +28,7 @@ use crate::reader::{Harvest, Reader, RingId};
 use crate::refused::Refused;
 use crate::rings::{UNFINISHED_EXTENSION, make_folder, open_ring, ring_path};
 use crate::tap::Tap;
-use crate::{RINGS_FOLDER, dead};
+use crate::{RINGS_FOLDER, dead, drops};
 
 /// How long a replaced ring is kept, for threads that were about to append to it.
 const RETIRED_FOR: Duration = Duration::from_secs(10);
@@ -334,7 +334,7 @@ impl Writer {
 
     /// Counts a record that never came as far as the ring.
     pub fn count_lost_record(&self) {
-        self.ring().header().dropped.0[DROPPED_RECORDS].fetch_add(1, Ordering::Relaxed);
+        drops::count_unnamed(self.ring(), 1);
     }
 
     /// Whether an agent has found the present ring.
@@ -484,9 +484,10 @@ impl Writer {
     }
 
     fn count_drops(&self, dropped: [u64; COUNTERS]) {
-        for (counter, dropped) in self.ring().header().dropped.0.iter().zip(dropped) {
+        for (counter, dropped) in self.ring().header().dropped.0.iter().zip(dropped).take(LANES) {
             counter.fetch_add(dropped, Ordering::Relaxed);
         }
+        drops::count_unnamed(self.ring(), dropped[DROPPED_RECORDS]);
     }
 
     /// Removes the file for good, and returns a reader of what it holds and of later appends. No agent may be reading it.
@@ -596,7 +597,7 @@ fn append_anywhere(ring: &Mapping, lane: &Lane, parts: &[&[u8]], count: u64) -> 
         Some((chunk, _)) if chunk >= large => {}
         Some((chunk, position)) => lane.move_to(ring, chunk, position),
         None => {
-            ring.header().dropped.0[DROPPED_RECORDS].fetch_add(count, Ordering::Relaxed);
+            drops::count_records(ring, parts, count);
             return false;
         }
     }

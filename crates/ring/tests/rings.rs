@@ -146,7 +146,7 @@ fn a_flood_of_records_and_slow_triggers_leaves_room_for_errors() {
     let lane = Lane::default();
     let records = (0..1000).filter(|&number| append(&writer, &lane, number, 96)).count();
     let slow = (0..1000).filter(|&number| fire(&writer, Class::Slow, number)).count();
-    assert!(records * 128 > 60 << 10 && fire(&writer, Class::Error, 0) && fire(&writer, Class::Manual, 0));
+    assert!(records * 128 > 56 << 10 && fire(&writer, Class::Error, 0) && fire(&writer, Class::Manual, 0));
     let seen = agent.audit();
     assert_eq!((seen.records.len(), seen.dropped), (records, 1000 - records as u64));
     assert_eq!((seen.triggers.len(), seen.dropped_triggers), (slow + 2, [1000 - slow as u64, 0, 0]));

@@ -151,6 +151,11 @@ impl Host {
             if ring.dropped_records > 0 {
                 history.drops_noticed.add(time, time);
             }
+            let named =
+                Some(std::mem::take(&mut ring.dropped_traces)).filter(|all| all.len() as u64 == ring.dropped_records);
+            if named.is_none() {
+                history.unnamed_drops.add(time, time);
+            }
             self.fed_bytes += ring.records.len();
             let fired = |(trace, class)| Fired { trace, class, unix_us: now.unix_us, cause: Cause::default() };
             let delay_ms = (ANNOUNCED_EXPORT_DELAY / MS) as u32;
@@ -161,6 +166,7 @@ impl Host {
                 records: &arrival_order(std::mem::take(&mut ring.records), scenario),
                 triggers: &ring.triggers.drain(..).map(fired).collect::<Vec<_>>(),
                 dropped_records: std::mem::take(&mut ring.dropped_records),
+                dropped_traces: named.as_deref(),
                 dropped_triggers: std::mem::take(&mut ring.dropped_triggers),
                 corrupt: false,
                 closed: ring.closed,

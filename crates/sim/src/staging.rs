@@ -12,6 +12,8 @@ pub struct Ring {
     pub records: Vec<u8>,
     pub triggers: Vec<(TraceId, Class)>,
     pub dropped_records: u64,
+    /// One for each dropped record that the ring could name.
+    pub dropped_traces: Vec<TraceId>,
     pub dropped_triggers: [u64; 3],
     pub closed: bool,
 }

@@ -51,12 +51,14 @@ impl Agent {
         if left_out.without_source > 0 {
             self.judge_sourceless(batch, &numbers);
         }
-        // Nothing tells which traces these records were of.
         let dropped = batch.dropped_records.saturating_add(malformed.into());
         self.keep_translation(batch.feed, numbers);
         if dropped > 0 || batch.corrupt {
             self.totals.dropped_records = self.totals.dropped_records.saturating_add(dropped.max(1));
-            self.totals.loss_ms = Some(now.ms);
+            match batch.dropped_traces.filter(|_| !malformed && !batch.corrupt) {
+                Some(traces) => self.note_dropped(traces),
+                None => self.note_unnamed_loss(),
+            }
             self.visits.doubt_process(process, now.ms);
             self.visits.counts.allow_for_loss(process, (!batch.corrupt).then_some(dropped));
         }
@@ -353,8 +355,29 @@ impl Agent {
             pool.evicted.extend(&mut pool.memory, [hash], self.now.ms);
         }
         self.note_record(hash);
+        self.note_lost_record(hash);
+    }
+
+    /// The same for the records that a full ring has dropped. Each is news to a watch, as it would have been on its arrival.
+    #[cold]
+    fn note_dropped(&mut self, traces: &[TraceId]) {
+        self.totals.loss_ms = Some(self.now.ms);
+        for &trace in traces {
+            let Run { hash, .. } = self.start_run(trace, None);
+            // An older entry would be passed over by a look, and be forgotten too soon.
+            self.pool.evicted.extend(&mut self.pool.memory, [hash], self.now.ms);
+            self.note_lost_record(hash);
+        }
+    }
+
+    fn note_lost_record(&mut self, hash: u64) {
         self.pins.mark_evicted(hash);
         self.note_late_loss(hash);
         self.doubt_ending(hash);
+    }
+
+    /// A record is lost that may be of any trace, so coordinators must doubt this host for all of them.
+    pub(super) fn note_unnamed_loss(&mut self) {
+        (self.totals.loss_ms, self.unnamed_loss_ms, self.changes.any) = (Some(self.now.ms), Some(self.now.ms), true);
     }
 }

@@ -147,6 +147,8 @@ pub struct Batch<'a> {
     pub records: &'a [u8],
     pub triggers: &'a [Fired],
     pub dropped_records: u64,
+    /// The traces of all those records. With `None` they may be of any trace.
+    pub dropped_traces: Option<&'a [TraceId]>,
     /// Indexed by `Class as usize`. They count as fired and refused.
     pub dropped_triggers: [u64; Class::ALL.len()],
     /// An unknown number of records were lost.
@@ -168,6 +170,7 @@ impl Batch<'_> {
             records: &[],
             triggers: &[],
             dropped_records: 0,
+            dropped_traces: None,
             dropped_triggers: [0; Class::ALL.len()],
             corrupt: false,
             closed: false,
@@ -217,6 +220,8 @@ pub struct Agent {
     earlier_copies: earlier_copies::EarlierCopies,
     /// The one that moved last is last. Losing one costs only a repeat of that coordinator's traces, if it dies.
     cursors: Vec<backtrail_wire::link::Cursor>,
+    /// The last moment at which a record may have been lost whose trace is unknown.
+    unnamed_loss_ms: Option<u64>,
     /// When stale visits, sources and watches are next looked for.
     sweep_ms: u64,
     /// When the last sweep ran.
@@ -296,6 +301,7 @@ impl Agent {
             recent_calls: recent_calls::RecentCalls::new(pool.memory.len() / 2048, now.ms),
             losses: losses::Losses::new(key),
             cursors: Vec::new(),
+            unnamed_loss_ms: None,
             sweep_ms: now.ms,
             swept_ms: now.ms,
             examined_ms: 0,

@@ -99,7 +99,7 @@ impl Agent {
     }
 
     pub(super) fn losses(&self) -> Losses {
-        Losses { dropped_at_ms: self.totals.loss_ms, forgot_at_ms: self.pool.evicted.forgotten_ms(&self.pool.memory) }
+        Losses { dropped_at_ms: self.unnamed_loss_ms, forgot_at_ms: self.pool.evicted.forgotten_ms(&self.pool.memory) }
     }
 
     /// Whether the host holds or has evicted anything with this fingerprint that neither the link nor the store has. What

@@ -344,6 +344,8 @@ impl Agent {
         }
         self.visits.restore_long();
         self.visits.counts.restore(open_counts);
+        // The journal does not say which named losses a revision has yet to tell of.
+        self.unnamed_loss_ms = self.totals.loss_ms;
         if let Some(loss_ms) = self.totals.loss_ms {
             self.visits.doubt(loss_ms, |visit| visit.since_ms <= loss_ms);
         }

@@ -53,7 +53,7 @@ impl Agent {
         if is_quiet && self.sources.exported_services().is_empty() {
             (self.totals.loose_ms, self.totals.exporter) = (None, None);
             // The service's last process may just have died with spans that it never exported.
-            self.totals.loss_ms = Some(self.now.ms);
+            self.note_unnamed_loss();
         }
         (self.changes.any, self.reports.info_stale) = (true, true);
     }

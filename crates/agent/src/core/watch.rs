@@ -261,12 +261,11 @@ impl Agent {
         is_pinned
     }
 
-    /// A record never reached the pool. If its trace is watched, a revision must say so.
+    /// A record never reached the pool. If its trace may be stored, a revision must say so.
     pub(super) fn note_late_loss(&mut self, hash: u64) {
-        if !self.is_watched(hash) {
-            return;
-        }
-        if let Some(pin) = self.pins.get_mut(hash) {
+        let is_watched = self.is_watched(hash);
+        // A visit that still runs keeps its pin long after the watch.
+        if let Some(pin) = self.pins.get_mut(hash).filter(|pin| is_watched || pin.revisions.may_exist) {
             (pin.revisions.unstored, pin.revisions.late_loss) = (true, LateLoss::Untold);
             pin.revisions.unstored_at_ms.get_or_insert(self.now.ms);
         } else if let Some(put_off) = self.pins.put_off.get_mut(&hash) {
@@ -284,7 +283,7 @@ impl Agent {
             }
             if self.pins.put_off.len() >= 2 * most {
                 self.totals.dropped_records = self.totals.dropped_records.saturating_add(1);
-                (self.totals.loss_ms, self.changes.any) = (Some(self.now.ms), true);
+                self.note_unnamed_loss();
                 return self.need_last_looks();
             }
         }

@@ -146,6 +146,7 @@ impl Drain {
                 records: batch.records,
                 triggers: batch.triggers,
                 dropped_records: batch.dropped_records,
+                dropped_traces: batch.dropped_traces,
                 dropped_triggers: batch.dropped_triggers,
                 corrupt: batch.corrupt,
                 closed: batch.closed,
@@ -176,7 +177,7 @@ mod tests {
     use backtrail_model::record::{Body, Header, Record, flag};
     use backtrail_model::{Class, ClusterKey, Epoch, HostId, Source, Ticket, Trigger, TriggerId};
     use backtrail_ring::{Firing, Lane, Writer};
-    use backtrail_wire::link::{ToAgent, ToCoordinator};
+    use backtrail_wire::link::{RollCall, ToAgent, ToCoordinator};
 
     use super::*;
     use crate::{Memory, Settings};
@@ -216,28 +217,39 @@ mod tests {
 
     #[test]
     fn a_record_that_is_dropped_while_a_drain_stalls_is_dated_no_earlier() {
-        let (folder, key, at) = (tempfile::tempdir().unwrap(), ClusterKey(7), |ms| Now { ms, unix_us: ms * 1_000 });
-        let mut agent = Agent::open(settings(key), Memory::anonymous(1 << 20).unwrap(), at(1_000));
-        let writer = Writer::create(folder.path(), 1 << 20, &Source::default()).unwrap();
-        let mut drain = Drain::open(folder.path(), "host", TrailKey::of(key), &mut agent, &|| at(1_000)).unwrap();
-        let (header, mut record) = (Header { trace: 1.into(), visit: 1, source: 0, flags: 0 }, Vec::new());
-        Record { header, body: Body::Span(&[0; 1_000]) }.append_to(&mut record);
+        // The ring cannot name all the traces of a span with links.
+        for (flags, told) in [(flag::LINKS, (Some(5_000), vec![])), (0, (None, vec![0]))] {
+            let (folder, key, at) = (tempfile::tempdir().unwrap(), ClusterKey(7), |ms| Now { ms, unix_us: ms * 1_000 });
+            let mut agent = Agent::open(settings(key), Memory::anonymous(1 << 20).unwrap(), at(1_000));
+            let writer = Writer::create(folder.path(), 1 << 20, &Source::default()).unwrap();
+            let mut drain = Drain::open(folder.path(), "host", TrailKey::of(key), &mut agent, &|| at(1_000)).unwrap();
+            let [filler, lost] = [(1, 0), (2, flags)].map(|(trace, flags)| {
+                let (header, mut record) = (Header { trace: trace.into(), visit: 1, source: 0, flags }, Vec::new());
+                Record { header, body: Body::Span(&[0; 1_000]) }.append_to(&mut record);
+                record
+            });
 
-        let (time_ms, lane) = (std::cell::Cell::new(1_000), Lane::default());
-        drain.run(&mut agent, &|| {
-            let read_ms = time_ms.replace(5_000);
-            while read_ms < 5_000 && writer.append(&lane, &record, 1) {}
-            at(read_ms)
-        });
+            let (time_ms, lane) = (std::cell::Cell::new(1_000), Lane::default());
+            drain.run(&mut agent, &|| {
+                let read_ms = time_ms.replace(5_000);
+                if read_ms < 5_000 {
+                    while writer.append(&lane, &filler, 1) {}
+                    assert!(!writer.append(&lane, &lost, 1));
+                }
+                at(read_ms)
+            });
 
-        agent.link_up(at(6_000), 0);
-        agent.receive(at(6_000), 0, ToAgent::RollCall(Box::default()));
-        agent.advance(at(6_000));
-        let dropped_at_ms = agent.output(0).iter().find_map(|message| match message {
-            ToCoordinator::RollAnswer(answer) => answer.losses.dropped_at_ms,
-            _ => None,
-        });
-        assert_eq!(dropped_at_ms, Some(5_000));
+            let mut look = RollCall { since_ms: 5_000, ..RollCall::default() };
+            look.asked[0] = [key.fingerprint(2.into())].into_iter().collect();
+            agent.link_up(at(6_000), 0);
+            agent.receive(at(6_000), 0, ToAgent::RollCall(Box::new(look)));
+            agent.advance(at(6_000));
+            let answer = agent.output(0).iter().find_map(|message| match message {
+                ToCoordinator::RollAnswer(answer) => Some((answer.losses.dropped_at_ms, answer.evicted.clone())),
+                _ => None,
+            });
+            assert_eq!(answer, Some(told));
+        }
     }
 
     /// The slow triggers fill their lane, so that the last ones lie among the records.

@@ -6,7 +6,7 @@ use rand::Rng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Applications, EXPORT_DELAY, Event, Visit};
-use crate::agenda::{MS, Time};
+use crate::agenda::{MS, SECOND, Time};
 use crate::host_name;
 use crate::recording::{self, Mark};
 use crate::truth::{self, Truth};
@@ -49,14 +49,16 @@ impl Applications {
         self.agenda.add(export, Event::Export { visit: number, record });
     }
 
-    /// A ring counts what it drops. An exporter does not.
+    /// A ring counts what it drops, and names it except in every third second. An exporter does not.
     pub(super) fn hand_over(&mut self, number: usize, record: &[u8], now: Time, truth: &mut Truth) {
-        let Visit { host, exported, .. } = self.visits[number];
+        let Visit { host, trace, exported, .. } = self.visits[number];
         let staging = &mut self.hosts[host].staging;
         let is_lost = staging.is_full || exported && (staging.agent_is_away || self.rng.random_bool(0.02));
         let ring = staging.live().expect("a live process has a ring");
         if is_lost {
             ring.dropped_records += u64::from(!exported);
+            ring.dropped_traces
+                .extend((!exported && !(now / SECOND).is_multiple_of(3)).then_some(truth.traces[trace].id));
             self.lose_record(number, now, truth);
         } else {
             ring.records.extend_from_slice(record);

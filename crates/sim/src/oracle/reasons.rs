@@ -39,7 +39,7 @@ impl Case<'_> {
                 && !self.truth.hosts[visit.host].was_cut_from(sealer, self.trace.begun(), sealed)
                 // A drop during the watch may have taken late work.
                 && (self.revisions.len() == 1
-                    || !self.truth.hosts[visit.host].drops_noticed.touch(self.trace.begun(), sealed))
+                    || !self.truth.hosts[visit.host].unnamed_drops.touch(self.trace.begun(), sealed))
         };
         if !gaps.is_empty() && self.truth.needs_no_roll_call(self.trace) && self.trace.visits.iter().all(is_unharmed) {
             return self.violation(Check::NeedlessGap, "its edges are closed and its hosts unharmed");
@@ -210,7 +210,11 @@ impl Case<'_> {
             Doubt::Crashed => {
                 history.poolless.touch(since, *sealed) || self.trace.visits_on(host).any(|visit| visit.died <= *sealed)
             }
-            Doubt::Evicted => history.drops_noticed.touch(since, *sealed) || history.has_evicted(since, *sealed),
+            Doubt::Evicted => {
+                history.unnamed_drops.touch(since, *sealed)
+                    || history.has_evicted(since, *sealed)
+                    || self.trace.visits_on(host).any(|visit| !visit.exported && visit.dropped <= *sealed)
+            }
             Doubt::NoCounts => history.has_exporter(*sealed),
         }
     }

@@ -45,8 +45,10 @@ pub struct HostHistory {
     pub pool_losses: Vec<Time>,
     /// From each loss of a pool to the making of the next.
     pub poolless: Periods,
-    /// When its agent read in a ring that records had been dropped. The ring does not say when, or whose.
+    /// When its agent read in a ring that records had been dropped. The ring does not say when.
     pub drops_noticed: Periods,
+    /// Those of them whose traces the agent did not learn, or that came before its last start.
+    pub unnamed_drops: Periods,
     /// When it told a coordinator that most of its room for pins was taken.
     pub short_of_pins: Periods,
     /// `(at, through)`, in order: at that time the pool had evicted records that arrived up to `through`.

@@ -20,6 +20,7 @@ impl World<'_> {
         if let Some(&lost) = history.pool_losses.last().filter(|_| state.pool.is_none()) {
             history.poolless.add(lost, self.now);
         }
+        history.unnamed_drops = history.drops_noticed.clone();
         state.start(host, &mut self.applications.hosts[host], self.scenario, self.now);
         self.log(|| format!("host-{host} starts its agent"));
         self.wake_agent_by(host, self.now);

@@ -15,6 +15,85 @@ fn list(rig: &mut Rig, unanswered: &[u64], spared: &[u64], is_whole: bool, close
     rig.ingest(Batch { open_visits, listing, closed, ..Batch::new(PROCESS) });
 }
 
+fn drop_records(rig: &mut Rig, traces: &[u64]) {
+    let traces = Vec::from_iter(traces.iter().map(|&trace| id(trace)));
+    rig.ingest(Batch { dropped_records: 3, dropped_traces: Some(&traces), ..Batch::new(PROCESS) });
+}
+
+fn reasons_offered(rig: &mut Rig) -> Vec<(TraceId, OfferReason)> {
+    rig.offers().into_iter().map(|(_, offer)| (offer.trace, offer.reason)).collect()
+}
+
+#[test]
+fn a_named_drop_is_a_hit_for_its_own_trace_and_no_loss_for_the_others() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[span(3, 0, 50)]);
+    drop_records(&mut rig, &[2, 3]);
+    let answer = rig.call_roll(0, &[1, 2, 3]);
+    assert_eq!((answer.hits, answer.losses.dropped_at_ms), (vec![1, 2], None));
+    assert_eq!([rig.pull(0, 2), rig.pull(0, 3)], [(Vec::new(), true), (span(3, 0, 50), true)]);
+    assert_eq!(rig.agent.status().dropped_records, 3);
+}
+
+#[test]
+fn dropped_late_work_of_a_watched_trace_alerts_and_is_offered_as_lost() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.call_roll(0, &[1, 2]);
+    rig.wait(HORIZON_MS);
+    drop_records(&mut rig, &[1, 3]);
+    assert_eq!(reasons_offered(&mut rig), [(id(1), OfferReason::LateAndLost)]);
+    let answer = rig.call_roll(0, &[]);
+    assert_eq!((answer.alerts.to_vec(), answer.unstored_at_ms), (vec![KEY.fingerprint(id(1))], Some(rig.now.ms)));
+}
+
+#[test]
+fn dropped_late_work_of_a_stored_trace_is_offered_as_lost_even_after_its_watch() {
+    for (is_running, wait_ms) in [(false, HORIZON_MS), (true, 3 * HORIZON_MS)] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        rig.record(&[begin(1, 1, 0), if is_running { span(1, 0, 50) } else { end(1, 1) }]);
+        rig.store(1, Class::Error, None);
+        rig.wait(wait_ms);
+        assert_eq!(reasons_offered(&mut rig), []);
+        drop_records(&mut rig, &[1]);
+        rig.wait(HORIZON_MS / 4);
+        assert_eq!(reasons_offered(&mut rig).first(), Some(&(id(1), OfferReason::LateAndLost)), "{is_running}");
+    }
+}
+
+#[test]
+fn a_look_finds_a_drop_though_the_trace_had_lost_records_before() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    drop_records(&mut rig, &Vec::from_iter(1..200));
+    rig.wait(5_000);
+    drop_records(&mut rig, &[1]);
+    let ToAgent::RollCall(call) = roll_call(&[1, 2], &[]) else { unreachable!() };
+    rig.receive(0, ToAgent::RollCall(Box::new(RollCall { since_ms: rig.now.ms - 1_000, ..*call })));
+    let answers =
+        rig.take(|_, it| if let ToCoordinator::RollAnswer(it) = it { Some(it.evicted.clone()) } else { None });
+    assert_eq!(answers, [[0]]);
+}
+
+#[test]
+fn a_named_drop_doubts_every_trace_after_a_restart_or_beside_damage() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    drop_records(&mut rig, &[1]);
+    let (dropped_ms, mut rig) = (rig.now.ms, rig.restart());
+    rig.wait(100);
+    drop_records(&mut rig, &[2]);
+    assert_eq!(rig.call_roll(0, &[]).losses.dropped_at_ms, Some(dropped_ms));
+    for (records, corrupt) in [(&b""[..], true), (b"malformed", false)] {
+        rig.wait(100);
+        rig.ingest(Batch {
+            records,
+            corrupt,
+            dropped_records: 1,
+            dropped_traces: Some(&[id(1)]),
+            ..Batch::new(PROCESS)
+        });
+        assert_eq!(rig.call_roll(0, &[]).losses.dropped_at_ms, Some(rig.now.ms));
+    }
+}
+
 #[test]
 fn a_hang_fires_though_its_begin_was_lost() {
     for restarts in [false, true] {
