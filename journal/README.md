@@ -74,6 +74,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Delay before refusing](delay-before-refusing.md)
 - [Late coordinators](late-coordinators.md)
 - [Late pins in an overload](late-pins.md)
+- [An answer that is true by itself, and goes ahead of pieces](answers-ahead-of-pieces.md)
 - [Bounding the records under way on a narrow link (failed)](narrow-links.md)
 - [One slow connection](one-slow-connection.md)
 - [Pacing a failover](pacing-a-failover.md)

@@ -107,7 +107,7 @@ pub enum ToCoordinator {
     /// 400 ms more, the coordinator counts as silent until it is heard again, and its traces are offered to the next one.
     /// It is also sent after [`HEARTBEAT_MS`] without a `Pong`.
     Ping,
-    /// Answers a [`ToAgent::Welcome`] before anything else, and a [`ToAgent::Ping`] after all that came before it.
+    /// Answers a [`ToAgent::Welcome`] before anything else, and a [`ToAgent::Ping`] just ahead of the roll calls that came with it.
     Pong {
         sent_at_ms: u64,
         /// The same moment on the host's wall clock, which dates its spans.
@@ -180,6 +180,9 @@ pub struct Hello {
     /// Retired, and always false.
     #[serde(default, with = "backtrail_model::version::Since::<12>")]
     pub takes_noted_holds: bool,
+    /// Each of its answers is [true by itself](RollAnswer). An agent that gives `false` raises no alert for a subscribed trace.
+    #[serde(default, with = "backtrail_model::version::Since::<13>")]
+    pub has_true_answers: bool,
 }
 
 /// What a host knows of its pools before the present one, which no coordinator need have heard of.
@@ -368,12 +371,14 @@ pub struct Cursor {
     pub noted_until_ms: Option<u64>,
 }
 
-/// Follows every piece that the drain before it made ready, so that an answer covers the subscribed traces too.
+/// An answer is *true by itself*: each record that the host has of a trace which the round names or closes is in an earlier
+/// piece on the link, or is claimed by a hit or an alert in this answer or an earlier one. So the answer may pass pieces, and a
+/// piece meets only the claims that came before it. A coordinator of version 12 is still sent every piece that it is owed first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RollAnswer {
     pub round: u64,
     /// The [`Fingerprint`]s that this coordinator had it watch, and for which a record has come since the link's last answer,
-    /// while the link had no subscription. An answer to an [inherited](RollCall::INHERITED) round leaves them for the next.
+    /// even if a piece has carried that record. An answer to an [inherited](RollCall::INHERITED) round leaves them for the next.
     pub alerts: Fingerprints,
     /// Retired, and always empty.
     pub recalled: Fingerprints,

@@ -1,11 +1,9 @@
-//! Keeping pins prompt while the agent or its coordinator is behind. See journal/late-pins.md.
+//! Keeping pins prompt while a coordinator is behind. See journal/late-pins.md.
 
 use backtrail_model::{Class, RefusalReason};
-use backtrail_wire::link::{HOLD_MS, RollCall};
 
 use super::Agent;
-use super::links::{Link, Owed};
-use super::pin::Hold;
+use super::links::Link;
 
 /// A trigger that is offered later than this is unlikely to be pinned on other hosts within the promised 2 s.
 const LATEST_OFFER_MS: u64 = 1_000;
@@ -16,31 +14,6 @@ impl Agent {
     /// The offer waits for a beat, and so does the round.
     pub(super) fn last_chance_ms(&self) -> u64 {
         LAST_CHANCE_MS.saturating_sub(2 * self.extra_beat_ms())
-    }
-
-    /// Holds the traces of the roll calls among the `newest` answers that the link is owed. An answer pins them itself, but it
-    /// can wait for seconds behind pieces.
-    pub(super) fn hold_unanswered(&mut self, link: usize, newest: usize) {
-        let owed = std::mem::take(&mut self.links[link].owed);
-        for waiting in owed.iter().rev().take(newest) {
-            if let Owed::RollAnswer(call) = waiting {
-                self.hold_asked(link, call);
-            }
-        }
-        self.links[link].owed = owed;
-    }
-
-    fn hold_asked(&mut self, link: usize, call: &RollCall) {
-        // The answer to a look can pass over a trace, and so leave it held.
-        for (class, batch) in Class::ALL.into_iter().zip(&call.asked).filter(|_| call.since_ms == 0) {
-            for (trace, hash) in self.find_all(batch) {
-                if self.pins.get(hash).is_none() && !self.is_watched(hash) && self.pin(trace, hash, class.into(), 0) {
-                    let hold = Hold { link: link as u16, until_ms: self.now.ms + HOLD_MS };
-                    self.pins.get_mut(hash).expect("it was just pinned").held = Some(hold);
-                    self.pins.raise(hash, class.into());
-                }
-            }
-        }
     }
 
     /// Refuses the slow triggers that a live coordinator's window has kept out for too long. Newer ones go first, so these

@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use backtrail_model::tier::{FULL_WEIGHT, RELIEVED_AFTER_MS, Tier, claim};
+use backtrail_model::version::Version;
 use backtrail_model::{HostId, Rank, TraceId};
 use backtrail_wire::link::{RollCall, Share, Shares, ToAgent, ToCoordinator};
 
@@ -22,15 +23,6 @@ pub const SILENT_AFTER_MS: u64 = 400;
 const STARTING_MS: u64 = 300;
 /// A dead coordinator's heir takes over at least the seals that are younger than this.
 const INHERITED_FOR_MS: u64 = 240_000;
-
-/// An answer that never waits for an allowance, or for room on the link.
-#[derive(Debug)]
-pub enum Owed {
-    /// The pin's hash.
-    Piece(u64),
-    RollAnswer(Box<RollCall>),
-    Pong,
-}
 
 #[derive(Debug, Default)]
 pub struct Link {
@@ -77,10 +69,12 @@ pub struct Link {
     pub sources_sent: Vec<u32>,
     /// Subscriptions with records to send, by rank.
     pub turns: [VecDeque<u64>; Rank::ALL.len()],
-    /// In the order in which they must go out. A piece may be the only sign of a visit, so no answer overtakes one.
-    pub owed: VecDeque<Owed>,
-    /// Roll calls and pings that join `owed` behind the pieces of the next review.
-    pub roll_calls: Vec<Owed>,
+    /// The pins whose subscriptions are owed a piece, which waits neither for an allowance nor for room on the link.
+    pub owed: VecDeque<u64>,
+    /// Its coordinator takes an answer for the end of every piece that is owed, as 0.8.0 does.
+    pub needs_pieces_first: bool,
+    /// The roll calls and pings that the next [`Agent::advance`] answers.
+    pub roll_calls: Vec<RollCall>,
     pub pings: usize,
     pub restorer: backtrail_wire::repeats::Restorer,
     /// For the next answer to a roll call.
@@ -269,7 +263,7 @@ impl Links {
             let has_crumbs = usize::from(subscription.crumbs_sent) < pin.learnt.crumbs.len();
             subscription.owed |= has_more && (has_crumbs || !subscription.told_more);
             subscription.owed |= pin.records.evicted && !subscription.told_evicted;
-            link.owed.extend(subscription.owed.then_some(Owed::Piece(hash)));
+            link.owed.extend(subscription.owed.then_some(hash));
         }
     }
 
@@ -358,6 +352,11 @@ impl Agent {
         }
         self.offer_old_running_visits();
         self.pins.touch_all();
+    }
+
+    /// Says which version the link that has just come up speaks, if that may not be the newest.
+    pub fn set_link_version(&mut self, link: usize, version: Version) {
+        self.links[link].needs_pieces_first = version.0 < 13;
     }
 
     /// Only a coordinator that knows of a running visit can say so when this pool is lost. The one that knew may have gone,

@@ -223,6 +223,7 @@ impl Agent {
             lineage: self.reports.hello.lineage,
             keeps_stays: true,
             takes_noted_holds: false,
+            has_true_answers: true,
             rules_serial: self.reports.rules.map(|rules| rules.fleet_serial),
             awaits_rules: self.links.awaits_rules,
         };

@@ -5,7 +5,6 @@ use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{HOLD_MS, Losses, RollAnswer, RollCall, ToCoordinator};
 
 use super::Agent;
-use super::links::Owed;
 use super::pin::Hold;
 use super::triggers::{LATER_RETRY_MS, UNFLAGGED_RETRIES};
 use super::watch::{Ending, earliest};
@@ -20,11 +19,10 @@ impl Agent {
             return self.link_down(self.now, link);
         }
         self.hold(link, &call.held);
-        self.links[link].roll_calls.push(Owed::RollAnswer(call));
+        self.links[link].roll_calls.push(*call);
     }
 
-    /// Returns its work, in bytes.
-    pub(super) fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
+    pub(super) fn answer_roll_call(&mut self, link: usize, call: &RollCall) {
         let (mut answer, mut before) = (RollAnswer { round: call.round, ..RollAnswer::default() }, 0);
         let groups = [&call.asked, &call.noted, &call.standing].map(|group| group.each_ref().map(Fingerprints::to_vec));
         let is_watched = !call.is_last_look && self.watch(link, groups[..2].as_flattened());
@@ -73,7 +71,6 @@ impl Agent {
             ..answer
         };
         self.links[link].out.push(ToCoordinator::RollAnswer(answer));
-        before as usize * Fingerprint::BYTES
     }
 
     /// Pins the traces that wait their turn at a coordinator, or renews their pins.

@@ -4,14 +4,14 @@ use backtrail_model::record::{Body, Record, records};
 use backtrail_model::{Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
 
-use super::links::{Link, Owed};
+use super::links::Link;
 use super::piece::{Draft, Reading};
 use super::pin::{Asked, Offered, Pin, Subscription};
 use super::watch::Ending;
 use super::{Agent, Now};
 use crate::pool::Pool;
 
-/// One `advance` does about this much work on a link's turns, and as much on its answers, so that however far behind
+/// One `advance` does about this much work on a link's turns, and as much on the pieces that it owes, so that however far behind
 /// the agent is, rings are drained and asks pinned within a few milliseconds of CPU.
 const SLICE_BYTES: usize = 512 << 10;
 /// Finding and reading a piece costs about as much as sending this many bytes.
@@ -86,7 +86,8 @@ impl Agent {
         }
     }
 
-    /// Sends a slice of what the link is due: pieces by class and in turn, and then the answers that it is owed.
+    /// Sends a slice of what the link is due: pieces by class and in turn, and then those that it is owed. Pings and roll calls
+    /// are answered in any case, ahead of the pieces that are left, since every trace waits for each host's answer.
     pub(super) fn serve(&mut self, link: usize) {
         let (mut work, slice) = (0, SLICE_BYTES >> self.slice_halvings);
         while work < slice
@@ -95,20 +96,16 @@ impl Agent {
         {
             work += self.send_piece(link, hash, true);
         }
-        let Link { owed, roll_calls, pings, .. } = &mut self.links[link];
-        let added = roll_calls.len() + *pings;
-        owed.extend(roll_calls.drain(..).chain((0..std::mem::take(pings)).map(|_| Owed::Pong)));
-        let mut work = 0;
-        while work < slice
-            && let Some(owed) = self.links[link].owed.pop_front()
+        let Link { needs_pieces_first, pings, ref roll_calls, .. } = self.links[link];
+        let (mut work, must_send_all) = (0, needs_pieces_first && pings + roll_calls.len() > 0);
+        while (work < slice || must_send_all)
+            && let Some(hash) = self.links[link].owed.pop_front()
         {
-            match owed {
-                Owed::Piece(hash) => work += self.send_piece(link, hash, false),
-                Owed::RollAnswer(call) => work += self.answer_roll_call(link, &call),
-                Owed::Pong => self.send_pong(link),
-            }
+            work += self.send_piece(link, hash, false);
         }
-        self.hold_unanswered(link, added);
+        // A pong shows that the machine is a restored snapshot, so it goes ahead of the answers that this would refute.
+        (0..std::mem::take(&mut self.links[link].pings)).for_each(|_| self.send_pong(link));
+        std::mem::take(&mut self.links[link].roll_calls).iter().for_each(|call| self.answer_roll_call(link, call));
         self.trim_turns(link);
     }
 

@@ -213,8 +213,8 @@ impl Agent {
         self.links.iter().position(|link| is_caller(&self.pool, newest, link) && is_fit(link))
     }
 
-    /// Has each coordinator that called the roll for the trace told of a new record: by an alert, unless a piece will do
-    /// that. Returns whether any has called it.
+    /// Has an alert tell each coordinator that called the roll for the trace of a new record. A subscriber gets one too, since
+    /// its piece may come after the next answer. Returns whether any has called the roll.
     #[inline]
     pub(super) fn note_record(&mut self, hash: u64) -> bool {
         let mut was_called = false;
@@ -223,10 +223,8 @@ impl Agent {
             let (mut pin, mut is_streamed) = (self.pins.get_mut(hash), false);
             let links = self.links.iter_mut().enumerate();
             for (place, link) in links.filter(|(_, link)| link.up && is_caller(&self.pool, call, link)) {
-                match pin.as_ref().and_then(|pin| pin.subscription(place)) {
-                    Some(_) => is_streamed = true,
-                    None => _ = link.alerts.insert(fingerprint(hash)),
-                }
+                link.alerts.insert(fingerprint(hash));
+                is_streamed |= pin.as_ref().is_some_and(|pin| pin.subscription(place).is_some());
             }
             // A caller that subscribes tells of the outcome. Any other may have stored the trace without this host.
             pin.iter_mut().for_each(|pin| pin.revisions.may_exist |= !is_streamed);

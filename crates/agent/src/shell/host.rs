@@ -191,8 +191,9 @@ impl Host {
     fn handle(&mut self, now: Now, id: HostId, event: Event) {
         let place = self.agent.link_to(id);
         match event {
-            Event::Up => {
+            Event::Up(version) => {
                 self.agent.link_up(now, place);
+                self.agent.set_link_version(place, version);
                 self.agent.output(place).push(ToCoordinator::Memo(self.kept.memo.read()));
             }
             Event::Message(ToAgent::Memo(memo)) => self.kept.memo.save(memo),

@@ -39,7 +39,7 @@ const RESTART_MS: u64 = 10_000;
 
 pub enum Event {
     /// A link has opened, and takes the place of any earlier one.
-    Up,
+    Up(backtrail_model::version::Version),
     Message(ToAgent),
     /// The link has ended, or there is none and an attempt has failed.
     Down,
@@ -273,7 +273,7 @@ impl Mesh {
                 }
             }
             self.hang_up(link.id);
-            self.events.push((link.id, Event::Up));
+            self.events.push((link.id, Event::Up(link.version)));
             self.links.push(link);
         }
     }
@@ -412,7 +412,7 @@ mod tests {
             () = door => unreachable!("the door stays open"),
             noticed = tokio::time::timeout(Duration::from_secs(30), noticed) => noticed.expect("the mesh dials"),
         }
-        assert!(has_answered.get() && matches!(rig.mesh.events[..], [(_, Event::Up)]));
+        assert!(has_answered.get() && matches!(rig.mesh.events[..], [(_, Event::Up(_))]));
         assert!(!rig.mesh.links[0].is_stalled(2_000));
     }
 

@@ -8,8 +8,8 @@ use backtrail_wire::store::HostReport;
 
 use super::Coordinator;
 use crate::fleet::Latecomers;
-use crate::ids::{HostIndex, LinkId};
-use crate::intake::{Inbound, Intake, IntakeError, Read};
+use crate::ids::{HostIndex, LinkId, part_of_ticket};
+use crate::intake::{Inbound, Intake, IntakeError, Read, Share};
 use crate::part::{Sender, Senders};
 use crate::trace::Common;
 
@@ -31,20 +31,20 @@ impl Coordinator {
         Ok(())
     }
 
-    pub(crate) fn handle_inbound(&mut self, now: Duration, Inbound { reads, messages, shares, .. }: Inbound) {
+    pub(crate) fn handle_inbound(&mut self, now: Duration, Inbound { reads, messages, mut shares, .. }: Inbound) {
         self.set_time(now);
-        let mut messages = messages.into_iter();
+        let (mut messages, mut places) = (messages.into_iter(), 0..);
         let handle = |read: &Read| {
             self.check_clock(read, &messages.as_slice()[..read.messages]);
-            self.handle_read(read, messages.by_ref().take(read.messages))
+            self.handle_read(read, messages.by_ref().take(read.messages).zip(&mut places), &mut shares)
         };
         let senders: Senders = reads.iter().map(handle).collect();
-        for (part, share) in self.parts.iter_mut().zip(shares).filter(|(_, share)| !share.items.is_empty()) {
+        for (part, share) in self.parts.iter_mut().zip(shares).filter(|(_, share)| !share.is_empty()) {
             part.input.add(share, &senders);
         }
     }
 
-    /// A pong comes after the answers of its turn, so it is looked at before any of them is believed.
+    /// An agent of 0.8.0 sends a pong after the answers of its turn, so it is looked at before any of them is believed.
     fn check_clock(&mut self, read: &Read, messages: &[ToCoordinator]) {
         let Common { fleet, now, .. } = &mut self.common;
         let first_pong = messages.iter().find(|message| matches!(message, ToCoordinator::Pong { .. }));
@@ -57,9 +57,15 @@ impl Coordinator {
         }
     }
 
-    fn handle_read(&mut self, read: &Read, messages: impl Iterator<Item = ToCoordinator>) -> Option<Sender> {
+    /// Each message comes with its place in the batch, by which its hits keep their order among the pieces in `shares`.
+    fn handle_read(
+        &mut self,
+        read: &Read,
+        messages: impl Iterator<Item = (ToCoordinator, u32)>,
+        shares: &mut [Share],
+    ) -> Option<Sender> {
         let mut host = read.link.and_then(|link| self.links.host(link));
-        for message in messages {
+        for (message, place) in messages {
             match (message, read.link, host) {
                 (ToCoordinator::Hello(hello), Some(link), _) => {
                     let Common { settings, fleet, rounds, now, .. } = &mut self.common;
@@ -72,6 +78,11 @@ impl Coordinator {
                 (message, _, Some(host)) => self.handle_message(host, message),
                 (_, _, None) => {}
             }
+            self.common
+                .rounds
+                .hits
+                .drain(..)
+                .for_each(|hit| shares[part_of_ticket(hit.ticket)].hits.push((place, hit)));
         }
         let (host, Common { fleet, now, .. }) = (host?, &mut self.common);
         self.last_reads.note_read(host, *now);

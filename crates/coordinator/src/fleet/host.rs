@@ -184,6 +184,8 @@ pub(crate) struct Host {
     pub(super) listed_unix_ms: u64,
     /// Its agent can be a [keeper](super::newcomers).
     pub(super) keeps_stays: bool,
+    /// As in its last `Hello`.
+    pub(super) has_true_answers: bool,
     pub clock: RemoteClock,
     pub(super) pool_made_at_ms: u64,
     /// When this coordinator first heard of a pool with that date, which the pool is therefore older than.
@@ -218,6 +220,12 @@ impl Host {
             Some(link) => link.pings.front().map(|&sent| sent.max(link.heard_at)),
             None => Some(self.down_since),
         }
+    }
+
+    /// Whether the agent on its link alerts for every record that follows its answer to a round, even one that a piece has carried.
+    #[expect(dead_code, reason = "no ruling lifts the gap of a participant yet")]
+    pub(crate) fn has_true_answers(&self) -> bool {
+        self.has_true_answers && self.link.is_some()
     }
 
     /// Whether it is still in its [own silence](Self::own_silence).

@@ -47,7 +47,7 @@ impl Fleet {
     pub(super) fn hello(&mut self, index: HostIndex, hello: Hello, now: Instant) {
         let Hello { info, pool_made_at_ms, horizon_ms, stock_services, copy_ends_at_ms, lineage, .. } = hello;
         let host = &mut self[index];
-        host.keeps_stays = hello.keeps_stays;
+        (host.keeps_stays, host.has_true_answers) = (hello.keeps_stays, hello.has_true_answers);
         host.is_unlisted |= host.stored_epoch.is_none() || host.is_listed_as_left || !host.may_return();
         host.is_registered &= host.info == info && host.departure.is_none();
         let has_said_goodbye = host.departure.take().is_some_and(|departure| departure.is_orderly);

@@ -10,6 +10,7 @@ use backtrail_model::{GroupHead, Rank, TraceId};
 use backtrail_wire::link::{Offer, ToCoordinator};
 use backtrail_wire::uplink::Label;
 
+use crate::fleet::Hit;
 use crate::ids::{LinkId, MOST_PARTS};
 use crate::spare::fetch_spare;
 
@@ -72,9 +73,15 @@ pub(crate) struct Share {
     /// Each with the place of its read.
     pub items: Vec<(u32, Item)>,
     pub contents: Contents,
+    /// Each with the place, among [`Inbound::messages`], of the answer that it came in.
+    pub hits: Vec<(u32, Hit)>,
 }
 
 impl Share {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.items.is_empty() && self.hits.is_empty()
+    }
+
     /// Adds an item whose contents have been added, with the place of its read.
     pub(crate) fn push(&mut self, read: u32, item: Item) {
         self.items.push((read, item));
@@ -125,6 +132,8 @@ impl Contents {
 #[derive(Debug)]
 pub(crate) struct Arrival {
     pub label: Label,
+    /// How many of [`Inbound::messages`] came before it.
+    pub messages_before: u32,
     pub facts: Places,
     pub digest: Places,
     pub spans: Places,

@@ -162,6 +162,7 @@ impl LinkIntake {
 
     fn unpack(&self, parcel: Parcel<'_>, part: usize, sorter: &mut Sorter) -> Result<Arrival, IntakeError> {
         self.host.ok_or(IntakeError::NoHello)?;
+        let messages_before = sorter.inbound.messages.len() as u32;
         let contents = &mut sorter.inbound.share(part).contents;
         let (facts, digest) = (contents.add_bytes(parcel.facts), contents.add_bytes(parcel.digest));
         let mut spans = Places::after(&contents.spans);
@@ -172,7 +173,14 @@ impl LinkIntake {
             contents.spans.push(Some((visit, head, bytes)));
         }
         spans.end_with(&contents.spans);
-        Ok(Arrival { label: parcel.label, facts, digest, spans, links: contents.add_bytes(parcel.links) })
+        Ok(Arrival {
+            label: parcel.label,
+            messages_before,
+            facts,
+            digest,
+            spans,
+            links: contents.add_bytes(parcel.links),
+        })
     }
 }
 

@@ -59,8 +59,9 @@ fn add_wait(offer: &mut Offer, wait: Micros) {
 }
 
 impl Turn<'_> {
-    pub(super) fn handle_share(&mut self, Share { mut items, contents }: Share, senders: &Senders) {
-        let mut delivered = Delivered::from(contents);
+    /// Pieces and hits are taken in the order of their link, since a piece meets only a claim that came before it.
+    pub(super) fn handle_share(&mut self, Share { mut items, contents, hits }: Share, senders: &Senders) {
+        let (mut delivered, mut hits) = (Delivered::from(contents), hits.into_iter().peekable());
         let bytes = std::sync::Arc::clone(delivered.bytes());
         let ticket = |(_, item): &(u32, Item)| match item {
             Item::Piece(piece) => Some(piece.label.ticket),
@@ -76,7 +77,12 @@ impl Turn<'_> {
         self.each_fetched(items.drain(..), ticket, fetch, |turn, (read, item)| {
             let Some(sender @ Sender { host, .. }) = senders[read as usize] else { return };
             match item {
-                Item::Piece(piece) => turn.handle_piece(sender, piece, &mut delivered),
+                Item::Piece(piece) => {
+                    while let Some((_, hit)) = hits.next_if(|&(place, _)| place < piece.messages_before) {
+                        turn.handle_hit(hit);
+                    }
+                    turn.handle_piece(sender, piece, &mut delivered)
+                }
                 Item::Offer(offer) if sender.is_stale(&offer, &turn.shared.fleet) => {}
                 Item::Offer(offer) => turn.read_or_queue(sender, offer),
                 _ if sender.is_replaced(&turn.shared.fleet) => {}
@@ -85,6 +91,7 @@ impl Turn<'_> {
                 Item::Spare(trace) => turn.handle_spare(host, trace),
             }
         });
+        hits.for_each(|(_, hit)| self.handle_hit(hit));
     }
 
     fn read_or_queue(&mut self, sender: Sender, mut offer: Box<Offer>) {

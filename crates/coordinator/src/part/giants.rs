@@ -54,8 +54,9 @@ impl Away {
                 Item::GaveUp(trace, _) | Item::Withdrawn(trace) | Item::Spare(trace) => *trace == own_trace,
             };
             let items = Vec::from_iter(share.items.extract_if(.., is_own));
-            if !items.is_empty() {
-                self.input.shares.push((Share { items, contents: share.contents.clone() }, Arc::clone(senders)));
+            let hits = Vec::from_iter(share.hits.extract_if(.., |(_, hit)| hit.ticket == own_ticket));
+            if !(items.is_empty() && hits.is_empty()) {
+                self.input.shares.push((Share { items, contents: share.contents.clone(), hits }, Arc::clone(senders)));
             }
         }
         self.input.replies.extend(replies.extract_if(.., |reply| match *reply {

@@ -72,6 +72,7 @@ pub(crate) type DraftSink = futures::channel::mpsc::UnboundedSender<Vec<Arc<Seal
 pub(crate) enum Errand {
     /// A reader wants the drafts of these traces, or all.
     Drafts(Option<Vec<TraceId>>, DraftSink),
+    /// One that no message brought. An answer's hits come among the pieces.
     Hit(Hit),
     Revisit(TraceId, Revisit),
     Manual(Manual),
@@ -243,7 +244,6 @@ impl Part {
         let mut turn = Turn { backlog, table, recently, budget, leaving, quota, offers_left: OFFERS_PER_TURN, shared };
         turn.sort_out_giants(input);
         input.errands.retain(|errand| !turn.renumber(errand));
-        input.errands.retain(|errand| !matches!(*errand, Errand::Hit(hit) if turn.take_early_hit(hit)));
         if HOSTS_FETCHED_FOR_AN_ITEM * input.shares.iter().map(|(share, _)| share.items.len()).sum::<usize>()
             > common.fleet.len()
         {

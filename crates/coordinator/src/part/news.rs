@@ -25,20 +25,9 @@ impl Turn<'_> {
         }
     }
 
-    /// A hit from a host that owes a piece goes ahead of this turn's pieces. Otherwise the piece that followed the hit would
-    /// not answer it. A host that has more after that piece says so in another, before any further hit.
-    pub(super) fn take_early_hit(&mut self, hit: Hit) -> bool {
-        self.table.reopen(hit.ticket, Reopening::Hit);
-        let stream = self.table.live(hit.ticket).and_then(|found| found.walk.get(hit.host));
-        let is_early = !hit.is_stored && stream.is_some_and(|stream| stream.asks_open() > 0);
-        if is_early {
-            self.handle_hit(hit);
-        }
-        is_early
-    }
-
     pub(super) fn handle_hit(&mut self, Hit { host, epoch_tag, ticket, is_stored, is_unpinned }: Hit) {
-        let Some(collection) = self.table.touch(ticket) else { return };
+        self.table.reopen(ticket, Reopening::Hit);
+        let Some(collection) = self.table.touch_live(ticket) else { return };
         // A host's word that its piece is stored counts only if the store's revision has that host.
         if !(is_stored && collection.has_stored_piece_of(self.shared.fleet[host].id)) {
             collection.hit(host, epoch_tag, is_unpinned, &mut self.shared);

@@ -22,6 +22,7 @@ mod lending;
 mod limits;
 mod losses;
 mod lost_entries;
+mod overtaking;
 mod own_word;
 mod patience;
 mod pools;

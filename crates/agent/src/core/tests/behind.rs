@@ -39,8 +39,7 @@ fn an_ask_that_overtakes_a_roll_calls_answer_hides_no_eviction() {
             rig.store(1, Class::Error, None);
         }
         evict(&mut rig, 1);
-        receive_behind_a_backlog(&mut rig, [roll_call(&[1], &[])]);
-        rig.ask(0, 1, Class::Slow);
+        receive_behind_a_backlog(&mut rig, [roll_call(&[1], &[]), ask(1, 1, Class::Slow)]);
         assert!(is_told_by_the_answer(&mut rig), "{is_stored}");
     }
 }
@@ -56,12 +55,29 @@ fn a_trace_that_is_queued_at_its_coordinator_hides_no_eviction() {
     assert!(is_told_by_the_answer(&mut rig));
 }
 
+/// How many pieces were sent before the first pong, and before the first answer to a roll call.
+fn pieces_before_the_answers(rig: &Rig) -> [Option<usize>; 2] {
+    let before = |is_meant: fn(&ToCoordinator) -> bool| {
+        let place = rig.sent.iter().position(|(_, message)| is_meant(message))?;
+        Some(rig.sent[..place].iter().filter(|(_, message)| matches!(message, ToCoordinator::Piece(_))).count())
+    };
+    [before(|it| matches!(it, ToCoordinator::Pong { .. })), before(|it| matches!(it, ToCoordinator::RollAnswer(_)))]
+}
+
 #[test]
-fn a_roll_call_pins_its_traces_though_its_answer_has_to_wait() {
+fn a_coordinator_of_0_8_0_gets_every_piece_that_it_is_owed_before_an_answer_or_a_pong() {
+    let mut rig = Rig::new(4 << 20);
+    rig.agent.set_link_version(0, Version(12));
+    receive_behind_a_backlog(&mut rig, [roll_call(&[1], &[]), ToAgent::Ping]);
+    assert_eq!(pieces_before_the_answers(&rig), [Some(1_000); 2]);
+}
+
+#[test]
+fn a_roll_call_is_answered_and_pins_its_traces_in_the_turn_that_reads_it() {
     let mut rig = Rig::new(4 << 20);
     rig.record(&[span(1, 0, 30)]);
-    receive_behind_a_backlog(&mut rig, [roll_call(&[1], &[])]);
-    assert!(!rig.sent.iter().any(|(_, message)| matches!(message, ToCoordinator::RollAnswer(_))));
+    receive_behind_a_backlog(&mut rig, [roll_call(&[1], &[]), ToAgent::Ping]);
+    assert!(pieces_before_the_answers(&rig).iter().all(|pieces| matches!(pieces, Some(..500))));
     assert!(rig.is_pinned(1));
     assert!(is_told_by_the_answer(&mut rig));
     rig.wait(2_100);

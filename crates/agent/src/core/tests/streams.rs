@@ -271,19 +271,20 @@ fn a_silent_subscriber_that_wakes_finds_its_stream_where_it_left_it() {
 }
 
 #[test]
-fn a_ping_is_answered_after_the_pieces_and_answers_of_its_frame() {
+fn a_pong_follows_the_pieces_of_its_turn_and_leads_the_answers() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.sent.clear();
     rig.agent.receive(rig.now, 0, ToAgent::Ping);
     rig.agent.receive(rig.now, 0, roll_call(&[2], &[]));
     rig.ask(0, 1, Class::Slow);
     use ToCoordinator::{Piece, Pong, RollAnswer};
-    assert!(matches!(rig.sent[..], [(0, Piece(_)), (0, RollAnswer(_)), (0, Pong { .. })]), "{:?}", rig.sent);
+    assert!(matches!(rig.sent[..], [(0, Piece(_)), (0, Pong { .. }), (0, RollAnswer(_))]), "{:?}", rig.sent);
 }
 
 #[test]
-fn a_host_that_is_far_behind_with_its_pieces_answers_no_round_ahead_of_them() {
+fn a_host_that_is_far_behind_with_its_pieces_answers_no_round_of_0_8_0_ahead_of_them() {
     let mut rig = Rig::new(64 << 20);
+    rig.agent.set_link_version(0, Version(12));
     (1..=20_000).for_each(|trace| rig.record(&[span(trace, 0, 1_500)]));
     (1..=20_000).for_each(|trace| rig.agent.receive(rig.now, 0, ask(trace, trace, Class::Slow)));
     rig.sent.clear();
@@ -297,7 +298,7 @@ fn a_host_that_is_far_behind_with_its_pieces_answers_no_round_ahead_of_them() {
 }
 
 #[test]
-fn a_heap_of_asks_is_pinned_at_once_and_answered_in_slices_before_its_ping() {
+fn a_heap_of_asks_is_pinned_at_once_and_answered_in_slices_that_hold_up_no_ping() {
     for is_congested in [true, false] {
         let mut rig = Rig::new(64 << 20);
         let replies: Vec<_> = (1..=3_000).map(|trace| reply_from(trace, trace)).collect();
@@ -310,11 +311,11 @@ fn a_heap_of_asks_is_pinned_at_once_and_answered_in_slices_before_its_ping() {
         assert!((1..=3_000).all(|trace| rig.is_pinned(trace)));
         rig.receive(0, ToAgent::Ping);
         assert!(rig.sent.len() < 600 && rig.agent.deadline_ms() <= rig.now.ms, "{} at once", rig.sent.len());
-        rig.wait(0);
         let Some(&(0, ToCoordinator::Pong { sent_at_ms, unix_us, .. })) = rig.sent.last() else {
-            panic!("no pong is last")
+            panic!("no pong ends the first slice")
         };
         assert_eq!(Now { ms: sent_at_ms, unix_us }, rig.now);
+        rig.wait(0);
         let mut pieces = rig.pieces();
         pieces.sort_by_key(|piece| piece.ticket.0);
         assert_eq!(pieces.len(), 3_000);

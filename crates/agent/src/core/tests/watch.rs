@@ -26,13 +26,15 @@ fn a_round_that_comes_after_its_watch_finds_all_that_the_host_has_never_answered
 }
 
 #[test]
-fn a_record_of_a_watched_trace_alerts_once_each_caller_that_has_no_subscription() {
+fn a_record_of_a_watched_trace_alerts_each_caller_once_though_a_piece_has_carried_it() {
     let mut rig = Rig::new(1 << 20);
     [0, 1].into_iter().for_each(|link| _ = rig.call_roll(link, &[1, 2]));
     rig.ask(1, 1, Class::Error);
     rig.record(&[span(1, 0, 50), span(3, 0, 50)]);
-    let alerts = [0, 0, 1].map(|link| rig.call_roll(link, &[]).alerts.to_vec());
-    assert_eq!(alerts, [vec![KEY.fingerprint(id(1))], vec![], vec![]]);
+    assert!(rig.pieces().iter().any(|piece| !piece.records.is_empty()));
+    let alerts = [0, 0, 1, 1, 2].map(|link| rig.call_roll(link, &[]).alerts.to_vec());
+    let alert = vec![KEY.fingerprint(id(1))];
+    assert_eq!(alerts, [alert.clone(), vec![], alert, vec![], vec![]]);
 }
 
 #[test]

@@ -14,6 +14,8 @@ use super::Rig;
 #[derive(Default)]
 pub struct Host {
     pub info: HostInfo,
+    /// A real agent, which answers in place of the script.
+    pub(super) live: Option<super::live::Live>,
     pub(super) link: Option<(LinkId, Intake)>,
     pub(super) restorer: backtrail_wire::repeats::Restorer,
     pub records: Vec<u8>,
@@ -36,6 +38,8 @@ pub struct Host {
     pub entries: Vec<(u64, u32)>,
     pub ancestry: Vec<ToHost>,
     pub is_paused: bool,
+    /// Its agent is of 0.8.0, and raises no alert for a trace that it streams.
+    pub is_old: bool,
     pub horizon_ms: Option<u64>,
     pub heard_of: Vec<u64>,
     pub reported: Vec<u64>,
@@ -53,6 +57,8 @@ pub struct Host {
     pub(super) unread: VecDeque<(u64, ToAgent)>,
     /// It sends new records only when it is asked.
     pub is_slow_to_send: bool,
+    /// It sends no piece at all, and still answers roll calls and pings.
+    pub withholds_pieces: bool,
     /// It says that it has more, and never sends it.
     pub has_more: bool,
     /// It says that it has this many bytes left, as a large piece does.
@@ -110,7 +116,7 @@ pub struct Host {
     /// The record bytes that it was last allowed in all.
     pub allowed: u64,
     pub(super) cursors: Vec<Cursor>,
-    /// A record has come since its last answer, while it had no stream.
+    /// A record has come since its last answer. An old agent leaves out those that its stream brings.
     pub(super) has_alert: bool,
 }
 
@@ -145,6 +151,9 @@ impl Rig {
 
     pub fn send_piece(&mut self, index: usize) {
         let host = &mut self.hosts[index];
+        if host.withholds_pieces {
+            return;
+        }
         let (ticket, asks, sent) = host.stream.as_mut().unwrap();
         let is_repeat = *sent < host.repeated_bytes || std::mem::take(&mut host.has_shed_repeats);
         let end = if is_repeat { host.repeated_bytes } else { host.records.len() };
@@ -176,6 +185,9 @@ impl Rig {
 
     pub(super) fn answer(&mut self, index: usize, mut message: ToAgent) {
         let host = &mut self.hosts[index];
+        if let Some(live) = &mut host.live {
+            return live.inbox.push(message);
+        }
         if let ToAgent::RollCall(call) = &mut message {
             host.restorer.restore(call).unwrap();
         }

@@ -34,6 +34,7 @@ impl Rig {
             keeps_stays: true,
             awaits_rules: self.hosts[host].awaits_rules,
             takes_noted_holds: false,
+            has_true_answers: !self.hosts[host].is_old,
             rules_serial: self.hosts[host].rules_serial,
         };
         self.send(host, ToCoordinator::Hello(Box::new(hello)));
@@ -100,6 +101,14 @@ impl Rig {
     pub fn evict(&mut self, host: usize) {
         self.hosts[host].records.clear();
         self.hosts[host].has_evicted = true;
+    }
+
+    /// The host loses the records that its stream has yet to bring, and says so.
+    pub fn evict_unsent(&mut self, host: usize) {
+        let state = &mut self.hosts[host];
+        state.records.truncate(state.stream.map_or(0, |(_, _, sent)| sent));
+        (state.has_evicted, state.withholds_pieces) = (true, false);
+        self.send_piece(host);
     }
 
     pub fn replace_coordinator(&mut self) {

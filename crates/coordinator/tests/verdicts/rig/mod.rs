@@ -2,6 +2,7 @@
 
 mod agents;
 mod faults;
+mod live;
 mod requests;
 mod store;
 
@@ -212,6 +213,9 @@ impl Rig {
                     self.hosts[host].unread.pop_front_if(|(due_ms, _)| *due_ms <= self.now_ms)
                 {
                     self.answer(host, message);
+                }
+                if self.hosts[host].live.as_ref().is_some_and(|live| !live.is_starved) {
+                    self.give_turn(host);
                 }
                 let state = &self.hosts[host];
                 if !state.is_slow_to_send && state.stream.is_some_and(|(_, _, sent)| sent < state.records.len()) {

@@ -72,10 +72,13 @@ impl Rig {
             |first: &u64| began_inside(self.trace) && parent_span == 0 && !self.visits.contains_key(first);
         let visit = Some(first_visit_id(self.trace)).filter(has_made_id).unwrap_or(self.visits.len() as u64 + 1);
         self.visits.insert(visit, (host, 0));
+        // Only a real agent dates a visit by its record.
+        let start_ms = self.hosts[host].live.as_ref().map_or(0, |_| self.now_ms);
+        let (start_unix_ns, start_boot_ms) = (1 + start_ms * 1_000_000, start_ms as u32);
         self.write(
             visit,
             flags,
-            Body::Begin { start_unix_ns: 1, parent_span, start_boot_ms: 0, trail: trail.as_bytes(), operation: b"op" },
+            Body::Begin { start_unix_ns, parent_span, start_boot_ms, trail: trail.as_bytes(), operation: b"op" },
         );
         self.write_span(visit, visit, flag::TOP);
         visit
@@ -154,10 +157,14 @@ impl Rig {
     }
 
     pub fn append(&mut self, host: usize, records: &[u8]) {
+        if let Some(live) = &mut self.hosts[host].live {
+            return live.ring.extend_from_slice(records);
+        }
         self.hosts[host].records.extend_from_slice(records);
         self.hosts[host].oldest_ms.get_or_insert(self.now_ms);
         self.hosts[host].newest_ms = Some(self.now_ms);
-        self.hosts[host].has_alert |= self.hosts[host].stream.is_none() && self.hosts[host].rolls_heard > 0;
+        let state = &mut self.hosts[host];
+        state.has_alert |= state.rolls_heard > 0 && !(state.is_old && state.stream.is_some());
     }
 
     /// Takes the chosen records of a visit out of its host's pool, and returns them.
