@@ -200,8 +200,8 @@ pub struct UnknownPosition;
 /// The agent's end of one link.
 #[derive(Debug, Default)]
 pub struct Restorer {
-    /// Listed batches, by the position of the first fingerprint in each.
-    carried: BTreeMap<u64, Bytes>,
+    /// By the position of the first fingerprint in each. A batch is unpacked only once a call refers to it, as few do.
+    carried: BTreeMap<u64, Fingerprints>,
 }
 
 impl Restorer {
@@ -220,28 +220,26 @@ impl Restorer {
             *batch = all.into_iter().collect();
         }
         let mut position = first;
-        for batch in batches_mut(call).take(NUMBERED_BATCHES) {
-            let listed = batch.unpack();
-            if !listed.is_empty() {
-                self.carried.insert(position, listed);
-                position = position.checked_add(batch.len() as u64).ok_or(UnknownPosition)?;
-            }
+        for batch in batches(call).take(NUMBERED_BATCHES).filter(|batch| !batch.is_empty()) {
+            self.carried.insert(position, batch.clone());
+            position = position.checked_add(batch.len() as u64).ok_or(UnknownPosition)?;
         }
         while let Some(oldest) = self.carried.first_entry()
-            && kept_from.saturating_sub(*oldest.key()) >= (oldest.get().len() / Fingerprint::BYTES) as u64
+            && kept_from.saturating_sub(*oldest.key()) >= oldest.get().len() as u64
         {
             oldest.remove();
         }
         Ok(())
     }
 
-    fn look_up(&self, first: u64, steps: &[u8]) -> Option<Vec<Fingerprint>> {
-        let (mut found, mut start, mut listed) = (Vec::new(), first, &[][..]);
+    fn look_up(&mut self, first: u64, steps: &[u8]) -> Option<Vec<Fingerprint>> {
+        let (mut found, mut start, mut listed) = (Vec::new(), first, Bytes::new());
         read_steps(first, steps, |position| {
             if position < start {
-                let batch = self.carried.range(..=position).next_back()?;
-                (start, listed) = (*batch.0, batch.1.as_chunks::<{ Fingerprint::BYTES }>().0);
+                let batch = self.carried.range_mut(..=position).next_back()?;
+                (start, listed) = (*batch.0, batch.1.unpack());
             }
+            let listed = listed.as_chunks::<{ Fingerprint::BYTES }>().0;
             found.extend(Fingerprint::read_all(listed.get(usize::try_from(position - start).ok()?)?));
             Some(())
         })?;

@@ -90,7 +90,7 @@ fn both_ends_keep_a_bounded_number_of_fingerprints() {
     for held in [0..half, half..2 * half, 0..half, 0..1] {
         link.carry_next(&mut dictionary, call([], held));
     }
-    let on_the_agent = link.1.carried.values().map(|listed| listed.len() / Fingerprint::BYTES).sum::<usize>();
+    let on_the_agent = link.1.carried.values().map(Fingerprints::len).sum::<usize>();
     assert_eq!([dictionary.sequence.len(), on_the_agent], [MOST_KEPT as usize + 1; 2]);
 }
 
