@@ -14,6 +14,7 @@
 //! Each part is postcard. A part in brackets is there if a flag says so.
 
 use backtrail_model::plain::append;
+use backtrail_model::proto::{read_varint, write_varint};
 use backtrail_model::{Crumb, HostId};
 use backtrail_proof::{Begin, Call, CallId, FRESH, Facts, Mark, Reply, Sent, Visit, VisitId};
 use serde::de::DeserializeOwned;
@@ -66,6 +67,12 @@ fn flags<const N: usize>(bits: [(u16, bool); N]) -> u16 {
     bits.into_iter().map(|(bit, is_set)| if is_set { bit } else { 0 }).sum()
 }
 
+/// As postcard writes them, without a call for each.
+#[inline(always)]
+fn write_numbers<const N: usize>(numbers: [u64; N], out: &mut Vec<u8>) {
+    numbers.into_iter().for_each(|number| write_varint(out, number));
+}
+
 fn pool_of(visit: &Visit) -> Crumb {
     Crumb { host: visit.id.host, epoch_tag: visit.epoch_tag }
 }
@@ -95,12 +102,12 @@ pub fn write(facts: &Facts, further: Crumbs, out: &mut Vec<u8>) {
     crumbs.sort_unstable_by_key(|&crumb| number(crumb));
     crumbs.dedup();
     let place = |crumb: Crumb| crumbs.partition_point(|&listed| number(listed) < number(crumb));
-    append(&(crumbs.len() - 1), out);
+    write_numbers([crumbs.len() as u64 - 1], out);
     for &crumb in &crumbs[1..] {
         out.extend_from_slice(&(u128::from(crumb.host.0) << 24 | u128::from(crumb.epoch_tag)).to_le_bytes()[..9]);
     }
 
-    append(&facts.visits.len(), out);
+    write_numbers([facts.visits.len() as u64], out);
     facts.visits.iter().for_each(|visit| write_visit(visit, place, out));
 
     let (called, mut callees) = (facts.visits.iter().zip(0..), SmallVec::<[(CallId, Crumb, u32); 16]>::new());
@@ -108,7 +115,7 @@ pub fn write(facts: &Facts, further: Crumbs, out: &mut Vec<u8>) {
         .filter_map(|(visit, place)| Some((visit.begin?.call?, pool_of(visit), place)))
         .for_each(|it| callees.push(it));
     callees.sort_unstable();
-    append(&facts.calls.len(), out);
+    write_numbers([facts.calls.len() as u64], out);
     for call in &facts.calls {
         let callee = call.sent.as_ref().zip(call.reply.and_then(|reply| reply.replier)).and_then(|(sent, replier)| {
             let wanted = (CallId { span: sent.span, number: call.number }, replier);
@@ -118,7 +125,7 @@ pub fn write(facts: &Facts, further: Crumbs, out: &mut Vec<u8>) {
         write_call(call, visit, callee, place, out);
     }
     let placed = if facts.marks.iter().any(|mark| mark.has_local_parent) { PLACED } else { 0 };
-    append(&(facts.marks.len() as u64 | if facts.marks.is_empty() { 0 } else { IDENTIFIED | placed }), out);
+    write_numbers([facts.marks.len() as u64 | if facts.marks.is_empty() { 0 } else { IDENTIFIED | placed }], out);
     for mark in &facts.marks {
         append(&(mark, mark.identity), out);
         out.extend((placed != 0).then_some(u8::from(mark.has_local_parent)));
@@ -141,12 +148,14 @@ fn write_visit(visit: &Visit, place: impl Fn(Crumb) -> usize, out: &mut Vec<u8>)
         (RECEIPT, visit.is_receipt()),
         (CONSUMER, visit.is_consumer),
     ]);
-    append(&(flags, place(pool_of(visit)), visit.id.id.to_le_bytes(), visit.records, visit.spans), out);
+    write_numbers([flags.into(), place(pool_of(visit)) as u64], out);
+    out.extend_from_slice(&visit.id.id.to_le_bytes());
+    write_numbers([visit.records.into(), visit.spans.into()], out);
     other_end.inspect(|end| append(end, out));
     visit.begin.inspect(|begin| out.extend_from_slice(&begin.parent_span.to_le_bytes()));
     other_span.inspect(|span| out.extend_from_slice(&span.to_le_bytes()));
-    call.inspect(|call| append(&call.number, out));
-    caller.inspect(|&caller| append(&place(caller), out));
+    call.inspect(|call| write_numbers([call.number.into()], out));
+    caller.inspect(|&caller| write_numbers([place(caller) as u64], out));
 }
 
 fn write_call(
@@ -171,13 +180,13 @@ fn write_call(
         (VISIT_UNLISTED, visit.is_none()),
     ]);
     match visit {
-        Some(visit) => append(&(flags, visit), out),
+        Some(visit) => write_numbers([flags.into(), visit as u64], out),
         None => append(&(flags, call.visit), out),
     }
-    append(&callee.unwrap_or(call.number), out);
+    write_numbers([callee.unwrap_or(call.number).into()], out);
     if callee.is_none() {
         sent.inspect(|sent| out.extend_from_slice(&sent.span.to_le_bytes()));
-        replier.inspect(|&replier| append(&place(replier), out));
+        replier.inspect(|&replier| write_numbers([place(replier) as u64], out));
     }
     target.inspect(|target| append(target, out));
 }
@@ -209,6 +218,12 @@ impl Reader<'_> {
         Some(value)
     }
 
+    /// As [`Self::take`], for which postcard would make a call.
+    #[inline(always)]
+    fn number<T: TryFrom<u64>>(&mut self) -> Option<T> {
+        read_varint(&mut self.rest)?.try_into().ok()
+    }
+
     /// The outer `None` is an error.
     #[inline(always)]
     fn optional<T>(&mut self, is_there: bool, take: impl FnOnce(&mut Self) -> Option<T>) -> Option<Option<T>> {
@@ -222,7 +237,7 @@ impl Reader<'_> {
 
     #[inline(always)]
     fn pool(&mut self) -> Option<Crumb> {
-        self.take::<usize>()?.checked_sub(1).map_or(Some(self.own), |place| self.pools.get(place).copied())
+        self.number::<usize>()?.checked_sub(1).map_or(Some(self.own), |place| self.pools.get(place).copied())
     }
 
     fn placed(&self, visit: VisitId) -> VisitId {
@@ -230,19 +245,19 @@ impl Reader<'_> {
     }
 
     fn facts(&mut self, stream: u32, facts: &mut Facts) -> Option<()> {
-        let len = self.take::<usize>()?.checked_mul(9)?;
+        let len = self.number::<usize>()?.checked_mul(9)?;
         self.pools.extend(self.rest.split_off(..len)?.as_chunks().0.iter().map(|&[a, b, c, d, e, f, g, h, i]| Crumb {
             host: HostId(u64::from_le_bytes([d, e, f, g, h, i, 0, 0])),
             epoch_tag: u32::from_le_bytes([a, b, c, 0]),
         }));
         let first = facts.visits.len();
-        for _ in 0..self.take::<usize>()? {
+        for _ in 0..self.number::<usize>()? {
             facts.visits.push(Visit { stream, ..self.visit()? });
         }
-        for _ in 0..self.take::<usize>()? {
+        for _ in 0..self.number::<usize>()? {
             facts.calls.push(self.call(&facts.visits[first..])?);
         }
-        let marks: u64 = self.take()?;
+        let marks: u64 = self.number()?;
         let bits = marks & (IDENTIFIED | FORMERLY_IDENTIFIED);
         for _ in 0..marks & !(bits | PLACED) {
             let (mark, identity): (Mark, _) = (self.take()?, self.optional(bits != 0, Self::take)?);
@@ -259,14 +274,14 @@ impl Reader<'_> {
 
     fn visit(&mut self) -> Option<Visit> {
         use visit_flag::*;
-        let (flags, pool) = (self.take::<u16>()?, self.pool()?);
+        let (flags, pool) = (self.number::<u16>()?, self.pool()?);
         let has = |flag: u16| flags & flag != 0;
-        let (id, records, spans) = (VisitId { host: pool.host, id: self.id()? }, self.take()?, self.take()?);
+        let (id, records, spans) = (VisitId { host: pool.host, id: self.id()? }, self.number()?, self.number()?);
         let end = self.optional(has(ENDED_OTHERWISE), Self::take)?.or(has(ENDED_WHOLE).then_some(records));
         let begin = self.optional(has(BEGAN), |reader| {
             let parent_span = reader.id()?;
             let span = reader.optional(has(CALL_IS_NOT_PARENT), Self::id)?.unwrap_or(parent_span);
-            let call = reader.optional(has(HAS_CALL), Self::take)?.map(|number| CallId { span, number });
+            let call = reader.optional(has(HAS_CALL), Self::number)?.map(|number| CallId { span, number });
             let caller = reader.optional(has(HAS_CALLER), Self::pool)?;
             Some(Begin { parent_span, call, caller, is_receipt: has(RECEIPT) })
         })?;
@@ -284,15 +299,15 @@ impl Reader<'_> {
 
     fn call(&mut self, visits: &[Visit]) -> Option<Call> {
         use call_flag::*;
-        let flags: u16 = self.take()?;
+        let flags: u16 = self.number()?;
         let has = |flag: u16| flags & flag != 0;
-        let visit = if has(VISIT_UNLISTED) { self.take()? } else { visits.get(self.take::<usize>()?)?.id };
+        let visit = if has(VISIT_UNLISTED) { self.take()? } else { visits.get(self.number::<usize>()?)?.id };
         let (number, span, replier) = if has(HAS_CALLEE) {
-            let callee = visits.get(self.take::<usize>()?)?;
+            let callee = visits.get(self.number::<usize>()?)?;
             let call = callee.begin?.call?;
             (call.number, Some(call.span), Some(pool_of(callee)))
         } else {
-            (self.take()?, self.optional(has(SENT), Self::id)?, self.optional(has(HAS_REPLIER), Self::pool)?)
+            (self.number()?, self.optional(has(SENT), Self::id)?, self.optional(has(HAS_REPLIER), Self::pool)?)
         };
         let target = self.optional(has(HAS_TARGET), Self::take)?;
         Some(Call {
