@@ -62,7 +62,7 @@ const GIVEN_UP_CALLS: usize = 3;
 /// So many of the longest rollbacks are kept.
 const ROLLBACKS: usize = 3;
 
-/// A digest of no more nodes than this keeps them all, unless it is of a whole visit.
+/// A digest of no more nodes than this keeps them all, unless it is of a whole visit. A lone node is always kept.
 const FEW_NODES: usize = 16;
 
 /// The nodes, and which of them stay.
@@ -93,7 +93,7 @@ impl Digest {
     pub(crate) fn reduce(&mut self, budget: Budget) {
         self.nodes.iter().for_each(work::step);
         self.match_calls();
-        if budget.is_whole || self.nodes.len() > FEW_NODES {
+        if self.nodes.len() > if budget.is_whole { 1 } else { FEW_NODES } {
             self.drop_nodes(budget);
         }
         self.limit_covers(budget);
@@ -154,6 +154,10 @@ impl Digest {
         choice: &mut Choice<'_>,
         Budget { width, failures, is_whole, .. }: Budget,
     ) -> Vec<(usize, u64)> {
+        let is_eventful = |node: &Node| node.is_running() || node.failure.is_some();
+        if is_whole && self.calls.is_empty() && !self.nodes.iter().any(is_eventful) {
+            return Vec::new();
+        }
         // A running visit may turn out to have crashed.
         choice.keep(width, |node| node.is_running().then_some(node.start_unix_ns));
         // The winner of a hedge shows that the loser was given up on purpose. Either may come first, unless the visit is whole.
