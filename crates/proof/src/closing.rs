@@ -15,6 +15,27 @@ pub struct Closing<'a> {
     pub last: &'a RollCall,
 }
 
+/// When a request began, as far as that decides which hosts are too young to vouch for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Start {
+    /// A host whose first known pool is no older may have lost an earlier pool that served the request.
+    pub by: Instant,
+    /// A [newcomer](Closing::newcomer_vouches_after) has to vouch for the time from this moment on.
+    pub earliest: Instant,
+}
+
+impl Start {
+    /// The hosts that have answered the roll call, and are too young. `closing` may clear newcomers.
+    pub(crate) fn young_hosts<'a>(
+        self,
+        roll: &'a RollCall,
+        closing: Option<Closing<'a>>,
+    ) -> impl Iterator<Item = HostId> + use<'a> {
+        let vouches = move |host| closing.and_then(|it| it.newcomer_vouches_after(host)).is_some_and(|at| at < self.earliest);
+        roll.first_pools_since(self.by).filter(move |&host| !vouches(host))
+    }
+}
+
 impl Closing<'_> {
     /// The losses that the last roll call tells of and the first could not. `lacks_a_part` says that the trace's entry, a
     /// caller or a receiver is missing, which a host that has only just joined may have had.

@@ -10,7 +10,7 @@ use crate::obligation::Obligation;
 use crate::roll_call::{RollCall, Since};
 use crate::search::{MOST_LISTED, Search};
 use crate::shape::{Edge, Shape};
-use crate::{Closing, Instant};
+use crate::{Closing, Instant, Start};
 
 /// Everything that a verdict depends on.
 #[derive(Clone, Copy)]
@@ -54,6 +54,8 @@ pub struct Verdict {
     pub search: Option<Search>,
     /// The losses that can explain what a named host lacks. The search may reach further back.
     pub since: Option<Since>,
+    /// What the search has taken for the request's start.
+    pub start: Start,
 }
 
 impl Case<'_> {
@@ -101,12 +103,12 @@ impl Case<'_> {
         open.extend(stock_hosts.into_iter().map(Obligation::Counts));
 
         let evicting = leads.filter(|lead| lead.may_have_evicted).map(Lead::host);
-        let mut search = self.search_strangers(&shape, (since, new_hosts), evicting, only_edges_are_open, &mut open);
+        let (mut search, start) = self.search_strangers(&shape, (since, new_hosts), evicting, only_edges_are_open, &mut open);
         search.count_as_unheard(unheard);
         open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
-        Verdict { open, search: Some(search), since: Some(since) }
+        Verdict { open, search: Some(search), since: Some(since), start }
     }
 
     fn may_be_of_any_age(&self, shape: &Shape<'_>, open: &[Obligation]) -> bool {
@@ -187,7 +189,7 @@ impl Case<'_> {
         evicting: impl Iterator<Item = HostId>,
         only_edges_are_open: bool,
         open: &mut Vec<Obligation>,
-    ) -> Search {
+    ) -> (Search, Start) {
         // A stock SDK marks no span, so a parent that seems to be from outside may be one that it dropped. A
         // broker that replaces the parent ID can likewise hide a sender of any age.
         let has_stock_sdks = self.roll.is_some_and(|roll| roll.stock_hosts().next().is_some());
@@ -205,15 +207,9 @@ impl Case<'_> {
             self.began_by
         };
         let lacks_a_part = open.iter().any(is_missing_part);
-        let vouches = |host: &HostId| {
-            !lacks_a_part
-                && self
-                    .closing()
-                    .and_then(|it| it.newcomer_vouches_after(*host))
-                    .is_some_and(|at| at < self.began_by.min(self.born_at))
-        };
-        let younger = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(began_by));
-        new_hosts.extend(younger.filter(|host| !vouches(host)));
+        let start = Start { by: began_by, earliest: self.began_by.min(self.born_at) };
+        let closing = self.closing().filter(|_| !lacks_a_part);
+        new_hosts.extend(self.roll.into_iter().flat_map(|roll| start.young_hosts(roll, closing)));
         let mut search = self.search(if lists_all { Since::EVER } else { since }, lacks_a_part);
         search.doubts.extend(new_hosts.iter().map(|&host| (host, Doubt::Crashed)));
         search.doubt_for_good(evicting);
@@ -227,7 +223,7 @@ impl Case<'_> {
             let hosts: Vec<HostId> = first_pools.filter(is_unlisted).collect();
             open.extend((!hosts.is_empty()).then_some(Obligation::NoEarlierPool(hosts)));
         }
-        search
+        (search, start)
     }
 
     fn closing(&self) -> Option<Closing<'_>> {

@@ -29,7 +29,7 @@ mod shape;
 mod sorted;
 
 pub use backtrail_model::time::Instant;
-pub use closing::Closing;
+pub use closing::{Closing, Start};
 pub use facts::{Begin, Call, CallId, FRESH, Facts, Mark, Reply, Sent, Target, Visit, VisitId};
 pub use judge::{Case, Verdict};
 pub use lead::Lead;

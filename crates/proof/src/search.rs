@@ -4,7 +4,7 @@ use backtrail_model::{Doubt, HostId};
 use serde::{Deserialize, Serialize};
 
 use crate::roll_call::{RollCall, Since};
-use crate::{Closing, Instant};
+use crate::{Closing, Instant, Start};
 
 /// More hosts with a stock SDK than this are not listed one by one: in a fleet of them that would dwarf every trace.
 pub const MOST_LISTED: usize = 64;
@@ -87,8 +87,22 @@ impl Search {
         self.reach(roll);
     }
 
+    /// Takes all that hosts have said since a verdict that rested on the roll call which named the trace, up to their answers to
+    /// the one that closed it. That verdict must have found no part lacking, and must not have rested on routes.
+    pub fn conclude(&mut self, closing: Closing<'_>, start: Start) {
+        assert_eq!(self.until, closing.named.asked_at(), "the search has reached the first roll call");
+        self.clear_silent(closing.named);
+        self.doubts.extend(start.young_hosts(closing.last, Some(closing)).map(|host| (host, Doubt::Crashed)));
+        self.close(closing, false);
+    }
+
+    /// Whether a stock SDK may have served the request.
+    pub fn doubts_stock_sdks(&self) -> bool {
+        self.has_many_stock_sdks || self.doubts.iter().any(|&(_, doubt)| doubt == Doubt::NoCounts)
+    }
+
     /// Extends a search that has reached the roll call which named the trace to the one that closed it.
-    pub fn close(&mut self, closing: Closing<'_>, lacks_a_part: bool) {
+    pub(crate) fn close(&mut self, closing: Closing<'_>, lacks_a_part: bool) {
         let Closing { named, last } = closing;
         self.doubts
             .retain(|&(host, doubt)| doubt != Doubt::Unreachable || !named.awaits(host) || last.answer(host).is_none());

@@ -90,11 +90,12 @@ impl Turn<'_> {
         let Some((trace, _)) = self.table.finished_mut(ticket).filter(|(it, _)| it.batch() == Some(batch)) else {
             return;
         };
-        if trace.leave_packed(fate, &mut self.shared) {
+        let until = trace.clear(fate, self.shared.common());
+        if until.is_some_and(|until| trace.commit(until, &mut self.shared)) {
             self.table.finished -= 1;
             return;
         }
-        let collection = self.table.unsettle(ticket, Reopening::Round, |trace| trace.leave(fate, &mut self.shared));
+        let collection = self.table.unsettle(ticket, Reopening::Round, |trace| trace.leave(fate, until, &mut self.shared));
         if !collection.phase.is_committing() {
             self.table.touch(ticket);
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use backtrail_model::{Doubt, Gap, HostId, Ticket};
 use backtrail_proof::Closing;
 
+use super::amendment::may_rest_on_routes;
 use super::collection::{Collection, LastCall};
 use super::finished::{Finished, Stage, has_only_bystanders};
 use super::last_call::may_be_stalled;
@@ -86,9 +87,7 @@ impl Batch {
             }
         }
         let closing = Closing { named, last };
-        // Declared routes clear a host by its stock services, which no tally shows and which may have changed.
-        let may_rest_on_routes = !common.settings.routes.is_empty() && last.stock_hosts().next().is_some();
-        Some(if closing.is_quiet() && !may_rest_on_routes {
+        Some(if closing.is_quiet() && !may_rest_on_routes(closing, common) {
             Fate::Quiet(closing, closing.newcomers_vouch_after())
         } else {
             Fate::Doubted(closing)
@@ -102,32 +101,30 @@ impl Finished {
         matches!(self.stage, Stage::Closing(_)).then_some(id)
     }
 
-    /// If the seal may leave as it is: the time that its search has reached.
-    fn cleared_until(&self, fate: Fate<'_>, Common { fleet, now, .. }: &Common) -> Option<Instant> {
+    /// Brings the seal's doubts up to date, if that needs no verdict. Returns the time that its search has then reached.
+    pub(crate) fn clear(&mut self, fate: Fate<'_>, common: &Common) -> Option<Instant> {
         let (Fate::Quiet(closing, _) | Fate::Doubted(closing)) = fate else { return None };
         assert!(closing.last.asked_at() >= self.terms.due_at, "only a round after the wait rules out an export");
+        (self.is_unchanged(fate, common) || self.amend(closing, common)).then(|| closing.last.asked_at())
+    }
+
+    fn is_unchanged(&self, fate: Fate<'_>, Common { fleet, now, .. }: &Common) -> bool {
+        let Fate::Quiet(closing, after) = fate else { return false };
         let clearance = self.terms.clearance.as_ref().expect("only a trace that is clear enters a batch");
-        // A host that was silent at the verdict may have answered both rounds since.
-        let is_quiet = matches!(fate, Fate::Quiet(_, after) if after < Some(self.dates.born_at.instant()));
-        let is_unchanged = is_quiet && clearance.silent == closing.named.awaited().len();
         // A host that was only late at the verdict may have sent nothing since.
         let is_outdated = |gap: &Gap| {
             let host = gap.host.as_deref().filter(|_| gap.cause == Some(Doubt::Late));
             host.and_then(|name| fleet.get(HostId::of(name))).is_some_and(|host| !fleet.may_only_be_late(host, *now))
         };
-        let is_unchanged = is_unchanged && (clearance.silent == 0 || !self.seal().gaps.iter().any(is_outdated));
-        is_unchanged.then(|| closing.last.asked_at())
+        // A host that was silent at the verdict may have answered both rounds since.
+        (after < Some(self.dates.born_at.instant()) && clearance.silent == closing.named.awaited().len())
+            && (clearance.silent == 0 || !self.seal().gaps.iter().any(is_outdated))
     }
 
-    /// Sends the seal of a packed trace to the store, if it may leave as it is. Returns whether it did.
-    pub(crate) fn leave_packed(&mut self, fate: Fate<'_>, shared: &mut Shared) -> bool {
-        self.cleared_until(fate, shared.common()).is_some_and(|until| self.commit(until, shared))
-    }
-
-    /// The trace as a collection. That is committing, unless it needs another decision.
-    pub(crate) fn leave(self, fate: Fate<'_>, shared: &mut Shared) -> Box<Collection> {
+    /// The trace as a collection. That is committing, unless it needs another decision. `until` is what [`Self::clear`] gave.
+    pub(crate) fn leave(self, fate: Fate<'_>, until: Option<Instant>, shared: &mut Shared) -> Box<Collection> {
         let (Fate::Quiet(closing, _) | Fate::Doubted(closing)) = fate else { return self.reopen() };
-        let (until, (mut collection, clearance)) = (self.cleared_until(fate, shared.common()), self.unpack());
+        let (mut collection, clearance) = self.unpack();
         match until.zip(clearance) {
             Some((until, clearance)) => collection.commit(clearance.sealed, Some((clearance.since, until)), shared),
             None => collection.commit_with_doubts(closing, shared),
@@ -137,7 +134,7 @@ impl Finished {
 }
 
 impl Collection {
-    /// Bystanders change neither the spans nor the headline, so the seal gets only new gaps and a new search.
+    /// As an [amendment](super::amendment), where the doubts depend on the facts.
     fn commit_with_doubts(&mut self, closing: Closing<'_>, shared: &mut Shared) {
         let common = shared.common();
         let judged = self.examine(Roll { tally: Some(closing.last), is_pending: false }, shared);
@@ -147,9 +144,8 @@ impl Collection {
         let Some(search) = judged.verdict.search.filter(|_| is_clear) else { return self.spool.unlend() };
         let (gaps, searched) = (self.gaps(&findings, common), (search.since, search.until));
         let seal = Arc::make_mut(self.spool.lent_to.as_mut().expect("a finished trace has its seal"));
-        let (head, _) = Head::decode(&seal.skeleton).expect("this process wrote the skeleton");
-        let head = Head { search: Some(search), ..head };
-        (seal.gaps, (seal.skeleton, _)) = (gaps, head.encode(common.cluster_version, &self.evidence.facts.above(0)));
+        let (version, head, rest) = Head::split_from(&seal.skeleton).expect("this process wrote the skeleton");
+        (seal.gaps, (seal.skeleton, _)) = (gaps, Head { search: Some(search), ..head }.join(version, rest));
         self.commit(self.sealed(&findings, common), Some(searched), shared);
     }
 }

@@ -9,6 +9,7 @@ use backtrail_model::fetch::fetch;
 use backtrail_model::{GapReason, Rank, Seal, Ticket, TraceId};
 use backtrail_proof::{Obligation, Since, Visit};
 
+use super::amendment::Amendable;
 use super::collection::{Collection, Phase, Schedule, Walking};
 use super::dates::Dates;
 use super::exports::ExportWait;
@@ -16,6 +17,7 @@ use super::packed::Packed;
 use super::reasons::Finding;
 use super::rolls::Rolls;
 use super::seal::Sealed;
+use super::spool::Spool;
 use super::verdict::Judged;
 use super::walk::Stream;
 use super::{Common, Effect, Next, Shared};
@@ -64,6 +66,7 @@ pub(super) struct Clearance {
     pub since: Since,
     /// How many hosts had yet to answer the roll call at the verdict.
     pub silent: usize,
+    pub amendable: Option<Amendable>,
 }
 
 #[derive(Debug)]
@@ -71,6 +74,15 @@ pub(super) struct Clearance {
 pub(super) enum Body {
     Packed(Packed),
     Whole(Box<Collection>),
+}
+
+impl Body {
+    pub(super) fn spool_mut(&mut self) -> &mut Spool {
+        match self {
+            Self::Packed(packed) => &mut packed.spool,
+            Self::Whole(collection) => &mut collection.spool,
+        }
+    }
 }
 
 /// Whether all that is open is a doubt of hosts that the evidence does not name, or of a stock SDK.
@@ -107,6 +119,7 @@ impl Collection {
             sealed: self.sealed(&findings, common),
             since: search.since,
             silent: tally.awaited().len(),
+            amendable: self.amendable(&verdict, &common.fleet),
         });
         let clearance = clearance.ok_or(if is_whole { Reopening::RanOn } else { Reopening::Partial });
         let is_all_in_seal =

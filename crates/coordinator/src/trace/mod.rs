@@ -5,16 +5,18 @@
 //! | `collection`, `dates`, `timer` | Its state: the phases, the dates and the timers |
 //! | `news`, `pieces`, `unread`, `walk`, `triggers`, `heard`, `spool`, `grants` | What arrives for it |
 //! | `decide`, `walking`, `last_call`, `rolls`, `exports`, `pace` | What it waits for. Start at `decide`. |
-//! | `verdict`, `reasons`, `listing` | What it lacks, and why |
+//! | `verdict`, `reasons`, `doubts`, `listing` | What it lacks, and why |
 //! | `seal`, `skeleton`, `clocks`, `filing`, `release` | Its revision |
-//! | `finished`, `packed`, `batch` | Its wait in the settling queue, and its way out |
+//! | `finished`, `packed`, `batch`, `amendment` | Its wait in the settling queue, and its way out |
 
+mod amendment;
 mod batch;
 mod clocks;
 mod collection;
 mod correction;
 mod dates;
 mod decide;
+mod doubts;
 mod exports;
 mod few;
 mod filing;

@@ -37,7 +37,7 @@ pub(super) struct Packed {
     pub streams: Box<[Drained]>,
     pub spool: Spool,
     /// Of the seal's skeleton.
-    head_len: usize,
+    pub head_len: usize,
 }
 
 impl Packed {
@@ -164,7 +164,7 @@ impl Finished {
     }
 
     /// Sends the seal to the store, if the trace is packed. Its search has reached `until`, and found nothing more.
-    pub(super) fn commit(&mut self, until: Instant, shared: &mut Shared) -> bool {
+    pub(crate) fn commit(&mut self, until: Instant, shared: &mut Shared) -> bool {
         let Body::Packed(Packed { history, streams, spool, .. }) = &mut self.body else { return false };
         let clearance = self.terms.clearance.as_mut().expect("only a trace that is clear is packed");
         let filer = Filer {

@@ -20,21 +20,21 @@ use backtrail_model::record::{LOOSE_VISIT, REFUSED_VISIT};
 use backtrail_model::trail::{began_inside, is_marked};
 use backtrail_model::version::Version;
 use backtrail_model::work::step;
-use backtrail_model::{Crumb, Doubt, Epoch, Gap, GapReason, HostId, RosterEntry, Text};
-use backtrail_proof::{Answer, Begin, MOST_LISTED, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
+use backtrail_model::{Crumb, Doubt, Epoch, Gap, GapReason, HostId, Text};
+use backtrail_proof::{Answer, Begin, Facts, MOST_LISTED, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
 use compact_str::format_compact;
 use foldhash::{HashMap, HashSet};
 
 use super::Common;
 use super::collection::Collection;
 use super::dates::Dates;
+use super::doubts::{Doubts, has_dropped};
 use super::exports::ExportWait;
-use crate::fleet::Host;
+use crate::fleet::{Fleet, Host};
 use crate::time::{Earliest, HORIZON, Instant, LAST_CALL, LONG_AGO, Latest, Micros, NEVER, STALL, WALK_LIMIT};
 
 const LOST_POOL: &str = "lost its pool, and its part of this request with it";
 pub(super) const LOST_RECORDS: &str = "lost records that may have been of this request";
-const DROPPED: &str = "dropped records that may have been of this request";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Finding {
@@ -53,10 +53,21 @@ fn finding(host: Option<HostId>, reason: GapReason, detail: impl Into<Text>, exp
     Finding { gap, host, expiry, running: None, is_cut_short: false }
 }
 
-fn doubt(host: Option<HostId>, cause: Doubt, detail: impl Into<Text>, expiry: Instant) -> Finding {
+pub(super) fn doubt(host: Option<HostId>, cause: Doubt, detail: impl Into<Text>, expiry: Instant) -> Finding {
     let mut found = finding(host, GapReason::Unverified, detail, expiry);
     found.gap.cause = Some(cause);
     found
+}
+
+/// The calls that dialled a host and have no reply which says who took them: that host, and each call's span and number.
+pub(super) fn dialled_without_replier(facts: &Facts, fleet: &Fleet) -> impl Iterator<Item = (HostId, u64, u32)> {
+    let unanswered = facts.calls.iter().inspect(step).filter(|call| call.reply.is_none_or(|it| it.replier.is_none()));
+    unanswered.filter_map(|call| {
+        let (sent, is_plain) = (call.sent.as_ref()?, call.reply.is_some_and(|reply| !reply.has_trail));
+        let host = &fleet[fleet.dialled_by(sent)?];
+        // A stock SDK's reply has no trail. On any other host, such a reply is not from a traced service.
+        (!is_plain || host.info.uncounted).then_some((host.id, sent.span, call.number))
+    })
 }
 
 pub(super) struct Reasons<'a> {
@@ -167,15 +178,7 @@ impl<'a> Reasons<'a> {
     }
 
     fn explain(&self, obligation: &Obligation) -> Finding {
-        let (fired_at, fleet) = (self.collection.dates.fired_at, &self.common.fleet);
-        let exported_at = |host| {
-            fired_at + fleet.get(host).filter(|host| host.link.is_some()).map_or(Micros::ZERO, Host::export_delay)
-        };
-        let uncounted = |host, words: &'static str| {
-            let mut detail = Text::const_new(words);
-            detail.extend(fleet.get(host).map(|host| &*host.uncounted_names).filter(|names| !names.is_empty()));
-            doubt(Some(host), Doubt::NoCounts, detail, exported_at(host))
-        };
+        let fired_at = self.collection.dates.fired_at;
         match *obligation {
             Obligation::Visit(visit) => {
                 let mut found = self.short_visit(&visit);
@@ -191,15 +194,10 @@ impl<'a> Reasons<'a> {
             Obligation::Evicted(host) => {
                 finding(Some(host), GapReason::Evicted, "evicted records of this request", LONG_AGO)
             }
-            Obligation::Counts(host) => uncounted(host, "its SDK keeps no counts"),
-            Obligation::NoMore(host, Doubt::NoCounts) => {
-                uncounted(host, "has an SDK that keeps no counts, so it may hold spans that this trace lacks")
-            }
+            Obligation::Counts(host) => self.doubts().uncounted(host, "its SDK keeps no counts"),
+            Obligation::NoMore(host, Doubt::NoCounts) => self.doubts().of(host, Doubt::NoCounts),
             Obligation::NoMore(host, cause) => self.doubted_host(host, cause),
-            Obligation::NoMoreFromStockSdks => {
-                let detail = "any host whose SDK keeps no counts may hold more, and they are too many to list";
-                doubt(None, Doubt::NoCounts, detail, fired_at + fleet.export_delay())
-            }
+            Obligation::NoMoreFromStockSdks => self.doubts().of_many_stock_sdks(),
             Obligation::FirstExport => doubt(None, Doubt::NoCounts, Text::const_new(Gap::FIRST_EXPORT), LONG_AGO),
             Obligation::NoMoreFromThePast => {
                 let detail = "nothing shows when the request began, so any host may have lost an earlier part of it";
@@ -253,21 +251,12 @@ impl<'a> Reasons<'a> {
     }
 
     fn doubted_host(&self, host: HostId, cause: Doubt) -> Finding {
-        let (cause, detail) = match cause {
-            // The search counts it as unheard until its claim is settled, but it has answered.
-            Doubt::Unreachable if self.has_claimed_what_it_evicted(host) => {
-                return Finding { is_cut_short: true, ..doubt(Some(host), Doubt::Evicted, LOST_RECORDS, LONG_AGO) };
-            }
-            Doubt::Crashed => self.lost_pool(host),
-            Doubt::Evicted if self.has_dropped(host, self.since()) => (cause, Text::const_new(DROPPED)),
-            Doubt::Evicted => (cause, Text::const_new(LOST_RECORDS)),
-            Doubt::Unreachable if self.answer(host).is_none() && self.may_only_be_late(host) => {
-                (Doubt::Late, Text::const_new(self.silence(host)))
-            }
-            _ => (cause, Text::const_new(self.silence(host))),
-        };
+        // The search counts it as unheard until its claim is settled, but it has answered.
+        if cause == Doubt::Unreachable && self.has_claimed_what_it_evicted(host) {
+            return Finding { is_cut_short: true, ..doubt(Some(host), Doubt::Evicted, LOST_RECORDS, LONG_AGO) };
+        }
         let named = self.is_dialled_in_vain(host).then(|| self.dialled(host)).flatten();
-        let mut found = named.unwrap_or_else(|| doubt(Some(host), cause, detail, LONG_AGO));
+        let mut found = named.unwrap_or_else(|| self.doubts().of(host, cause));
         if found.gap.cause.is_some_and(Doubt::is_loss) {
             found.gap.parent_span = self.uncounted_span_before_loss(host).unwrap_or(0);
         }
@@ -357,42 +346,9 @@ impl<'a> Reasons<'a> {
         self.roll?.answer(host)
     }
 
-    fn has_dropped(&self, id: HostId, since: Since) -> bool {
-        self.answer(id).is_some_and(|answer| answer.dropped_at >= Some(since.lost))
-    }
-
-    fn silence(&self, id: HostId) -> &'static str {
-        match self.common.fleet.get(id).map(|host| &host.info) {
-            Some(info) if info.name == RosterEntry::UNCONFIRMED => {
-                "the store was restored and its roster had not been confirmed, so a host that it lacks may hold spans"
-            }
-            Some(info) if info.epoch == Epoch::default() && !RosterEntry::stands_for_many(&info.name) => {
-                "is in the inventory and its agent has never connected, so it may hold spans that this trace lacks"
-            }
-            _ => "did not answer the roll call, so it may hold spans that this trace lacks",
-        }
-    }
-
-    /// A loss is dated by the host's next pool, which may be from long after the request.
-    fn lost_pool(&self, host: HostId) -> (Doubt, Text) {
-        let Common { fleet, store_clock, now, .. } = self.common;
-        let first_pool_at = self.answer(host).and_then(|answer| answer.first_pool_at);
-        let pool_lost_at = self.answer(host).and_then(|answer| answer.pool_lost_at);
-        let lost_at = first_pool_at.or(pool_lost_at);
-        // A stored gap speaks for a host that has not answered this roll call, or that answered it before its loss.
-        let is_its_own = |gap: &&Gap| gap.host.as_deref().map(HostId::of) == Some(host) && pool_lost_at.is_none();
-        let stored =
-            |cause| self.collection.stored_gaps().iter().filter(is_its_own).find(|gap| gap.cause == Some(cause));
-        let joined = || stored(Doubt::Joined).filter(|_| first_pool_at.is_none());
-        if let Some(Gap { cause: Some(cause), detail, .. }) = stored(Doubt::Crashed).or_else(joined) {
-            return (*cause, detail.clone());
-        }
-        let when = lost_at.map(|at| store_clock.by(at, *now)).unwrap_or_default();
-        let has_lost_none = lost_at.is_none() && fleet.get(host).is_some_and(|host| host.lost_epochs.is_empty());
-        if first_pool_at.is_some() || has_lost_none {
-            return (Doubt::Joined, format_compact!("joined the fleet{when}, so it cannot vouch for the time before"));
-        }
-        (Doubt::Crashed, format_compact!("lost its pool{when}, which may have held spans that this trace lacks"))
+    fn doubts(&self) -> Doubts<'a> {
+        let (stored, fired_at) = (self.collection.stored_gaps(), self.collection.dates.fired_at);
+        Doubts { roll: self.roll, since: self.since(), stored, fired_at, common: self.common }
     }
 
     fn since(&self) -> Since {
@@ -432,15 +388,10 @@ impl<'a> Reasons<'a> {
         let is_away = host.link.is_none() || fleet.is_silent(host, *now);
         let owes = self.collection.walk.get(index).is_none_or(|stream| stream.generation == 0 || stream.owes());
         let has_answered = self.roll.map(|roll| !roll.awaits(id));
-        let reason = if self.may_only_be_late(id) { GapReason::Late } else { GapReason::Unreachable };
+        let reason = if fleet.may_only_be_late(host, *now) { GapReason::Late } else { GapReason::Unreachable };
         let expiry = host.quiet_since().unwrap_or(*now).max(fleet.resumed_at) + LAST_CALL;
         (has_answered == Some(false) || (is_away && (owes || has_answered.is_none())))
             .then(|| finding(Some(id), reason, Gap::NO_ANSWER, expiry))
-    }
-
-    fn may_only_be_late(&self, id: HostId) -> bool {
-        let Common { fleet, now, .. } = self.common;
-        fleet.get(id).is_some_and(|host| fleet.may_only_be_late(host, *now))
     }
 
     /// A host that has only just come back is short of time, and what it has yet to account for may have ended long ago.
@@ -472,7 +423,7 @@ impl<'a> Reasons<'a> {
             // It was out of the roster at the roll call, and has come back since.
             Some(Doubt::Unreachable) => Some(finding(Some(id), GapReason::Unreachable, Gap::NO_ANSWER, LONG_AGO)),
             Some(_) => {
-                let how = if self.has_dropped(id, since) { "dropped" } else { "evicted" };
+                let how = if self.answer(id).is_some_and(|answer| has_dropped(answer, since)) { "dropped" } else { "evicted" };
                 Some(finding(Some(id), GapReason::Evicted, format_compact!("{detail}; it has {how} records"), LONG_AGO))
             }
             None => None,
@@ -603,6 +554,10 @@ impl<'a> Reasons<'a> {
     fn is_dialled_in_vain(&self, id: HostId) -> bool {
         let (facts, fleet) = (&self.collection.evidence.facts, &self.common.fleet);
         let find_hosts = || {
+            let mut dialled = dialled_without_replier(facts, fleet).peekable();
+            if dialled.peek().is_none() {
+                return HashSet::default();
+            }
             let visits = facts.visits.iter().inspect(step);
             // A visit whose trail names one call of its parent span received no other.
             let receipt = |visit: &Visit| {
@@ -611,14 +566,6 @@ impl<'a> Reasons<'a> {
             };
             let mut received: HashSet<(HostId, u64, Option<u32>)> = visits.filter_map(receipt).collect();
             received.extend(facts.loose().inspect(step).map(|mark| (mark.visit.host, mark.parent_span, None)));
-            let unanswered =
-                facts.calls.iter().inspect(step).filter(|call| call.reply.is_none_or(|reply| reply.replier.is_none()));
-            let dialled = unanswered.filter_map(|call| {
-                let (sent, is_plain) = (call.sent.as_ref()?, call.reply.is_some_and(|reply| !reply.has_trail));
-                let host = &fleet[fleet.dialled_by(sent)?];
-                // A stock SDK's reply has no trail. On any other host, such a reply is not from a traced service.
-                (!is_plain || host.info.uncounted).then_some((host.id, sent.span, call.number))
-            });
             let is_received = |&(host, span, number): &(HostId, u64, u32)| {
                 received.contains(&(host, span, Some(number))) || received.contains(&(host, span, None))
             };

@@ -104,7 +104,7 @@ fn has_stopped_running(gaps: &[Gap], stored: &[Gap], fleet: &Fleet) -> bool {
     stored.iter().filter(is_stale).count() > gaps.iter().filter(is_stale).count()
 }
 
-fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
+pub(super) fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
     let silent = |reason| {
         let found = findings.iter().filter(|found| found.gap.broad_reason() == reason && may_close(&found.gap));
         let mut hosts: Vec<HostId> = found.filter_map(|found| found.host).collect();

@@ -29,6 +29,8 @@ const UNNUMBERED_MARK: u8 = 3;
 /// Half of what the store takes in one seal. Larger facts are left out, and later revisions say so in a gap.
 const MOST_BYTES: usize = 64 << 20;
 
+thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::default());
+
 /// Every moment in it is on the clock of the process that sealed it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Head {
@@ -63,7 +65,6 @@ pub(super) struct Head {
 impl Head {
     /// A skeleton, and where its [pieces and facts](pieces_and_facts) begin.
     pub(super) fn encode(&self, version: Version, facts: &Facts) -> (Vec<u8>, usize) {
-        thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::default());
         SCRATCH.with_borrow_mut(|bytes| {
             version.scope(|| plain::append(&(version, self), bytes));
             let head_len = bytes.len();
@@ -79,13 +80,29 @@ impl Head {
         })
     }
 
-    pub(super) fn decode(bytes: &[u8]) -> Option<(Self, Option<Facts>)> {
+    /// The head alone, and the bytes that follow it.
+    pub(super) fn split_from(bytes: &[u8]) -> Option<(Version, Self, &[u8])> {
         let (version, bytes) = match bytes.split_first()? {
             (&UNNUMBERED_MARK, rest) => (Version::UNNUMBERED, rest),
             (&number, rest) if Version(number) >= Version::FIRST => (Version(number).known().ok()?, rest),
             _ => return None,
         };
         let (head, rest) = version.scope(|| postcard::take_from_bytes(bytes)).ok()?;
+        Some((version, head, rest))
+    }
+
+    /// A skeleton with this head before the `rest` of another, and where that rest begins.
+    pub(super) fn join(&self, version: Version, rest: &[u8]) -> (Vec<u8>, usize) {
+        SCRATCH.with_borrow_mut(|head| {
+            version.scope(|| plain::append(&(version, self), head));
+            let joined = ([&head[..], rest].concat(), head.len());
+            head.clear();
+            joined
+        })
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Option<(Self, Option<Facts>)> {
+        let (version, head, rest) = Self::split_from(bytes)?;
         let (pieces, rest) = if version == Version::UNNUMBERED { (&[][..], rest) } else { pieces_and_facts(rest)? };
         let head = Self { pieces: pieces.to_vec(), ..head };
         let (nobody, mut stored) = (Crumb { host: HostId(0), epoch_tag: 0 }, Facts::default());
