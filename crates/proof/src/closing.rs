@@ -31,7 +31,8 @@ impl Start {
         roll: &'a RollCall,
         closing: Option<Closing<'a>>,
     ) -> impl Iterator<Item = HostId> + use<'a> {
-        let vouches = move |host| closing.and_then(|it| it.newcomer_vouches_after(host)).is_some_and(|at| at < self.earliest);
+        let vouches =
+            move |host| closing.and_then(|it| it.newcomer_vouches_after(host)).is_some_and(|at| at < self.earliest);
         roll.first_pools_since(self.by).filter(move |&host| !vouches(host))
     }
 }

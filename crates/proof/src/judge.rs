@@ -103,7 +103,8 @@ impl Case<'_> {
         open.extend(stock_hosts.into_iter().map(Obligation::Counts));
 
         let evicting = leads.filter(|lead| lead.may_have_evicted).map(Lead::host);
-        let (mut search, start) = self.search_strangers(&shape, (since, new_hosts), evicting, only_edges_are_open, &mut open);
+        let (mut search, start) =
+            self.search_strangers(&shape, (since, new_hosts), evicting, only_edges_are_open, &mut open);
         search.count_as_unheard(unheard);
         open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));

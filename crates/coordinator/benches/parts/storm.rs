@@ -37,6 +37,8 @@ pub enum Trouble {
     Stalls,
     /// As `stalls`, but triggers are fresh
     StallsInTime,
+    /// Five busy hosts run for 0.2 s in every 3.5 s, out of step
+    LateHosts,
 }
 
 pub struct Storm {
@@ -92,8 +94,13 @@ impl Storm {
         };
         for (host, RosterEntry { info, .. }) in storm.roster.clone().into_iter().enumerate() {
             let source = Source { host: info.name.clone(), service: info.services[0].clone(), ..Source::default() };
-            let hello =
-                Hello { info, key_check: ClusterKey::default().check(), horizon_ms: 60_000, ..Hello::default() };
+            let hello = Hello {
+                info,
+                key_check: ClusterKey::default().check(),
+                horizon_ms: 60_000,
+                has_true_answers: true,
+                ..Hello::default()
+            };
             let source = ToCoordinator::Source { number: 0, source: Box::new(source), is_local: false };
             storm.send(host, vec![ToCoordinator::Hello(Box::new(hello)), source]);
         }
@@ -139,6 +146,9 @@ impl Storm {
             }
             Some(Trouble::Stalls | Trouble::StallsInTime | Trouble::Queued) if is_busy => 200,
             Some(Trouble::TakenOver) if is_busy => 400,
+            Some(Trouble::LateHosts) if host < 5 => {
+                3300u64.saturating_sub((self.now.as_millis() as u64 + 700 * host as u64) % 3500)
+            }
             _ => 0,
         };
         self.now + Duration::from_millis(delay_ms)

@@ -6,7 +6,7 @@ use backtrail_wire::store::{RunningVisit, SealResult, StoreReply, StoreRequest};
 use super::Coordinator;
 use crate::fleet::{Fleet, Host, Revisit};
 use crate::part::Errand;
-use crate::rulings::{Concerned, Silent};
+use crate::rulings::Concerned;
 use crate::time::Instant;
 use crate::trace::{Common, Effect, Output};
 
@@ -16,7 +16,7 @@ const MOST_STAGES: usize = 1 << 14;
 /// The time of a part's turn, and the round that was then being filled.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Assumed {
-    now: Instant,
+    pub now: Instant,
     round: u64,
 }
 
@@ -51,19 +51,11 @@ impl Coordinator {
             match effect {
                 Effect::Send(host, generation, message) => {
                     if let ToAgent::Ask { trace, .. } = message {
-                        rounds.rulings.note_ask(fleet.id_of(host), trace);
+                        rounds.rulings.note_ask(fleet.id_of(host), trace, assumed.now);
                     }
                     fleet.outboxes.send(host, generation, message)
                 }
-                Effect::Silent(silent) => {
-                    let Silent { trace, batch, .. } = silent;
-                    let tally = rounds.get(batch).and_then(|round| round.tally.as_deref());
-                    // No ruling follows from an answer that has come and gone.
-                    match tally.is_some_and(|tally| silent.hosts.iter().all(|&id| tally.awaits(id))) {
-                        true => rounds.rulings.note_sent(silent),
-                        false => self.absences.remember(silent.hosts, [trace]),
-                    }
-                }
+                Effect::Silent(silent) => rounds.rulings.note_sent(silent, assumed.now),
                 Effect::Unconfirmed(ticket, footing) => _ = self.unconfirmed.footings.insert(ticket, footing),
                 Effect::Committed(batch, trace) => rounds.rulings.note_committed(batch, trace),
                 Effect::Roll(entrant) => {

@@ -46,6 +46,8 @@ pub struct Coordinator {
     common: Common,
     parts: Vec<Berth>,
     jobs: Vec<Job>,
+    /// The time of the snapshot of each job that has yet to end.
+    lent_at: Vec<Instant>,
     /// Of the first revisions that have been committed since the shell last took these.
     pub(crate) stages: Vec<crate::trace::Stages>,
     lend_at: Instant,
@@ -102,6 +104,7 @@ impl Coordinator {
             answers: None,
             common: Common { rounds: Rounds::new(&settings), settings, ..Common::default() },
             jobs: Vec::new(),
+            lent_at: Vec::new(),
             stages: Vec::new(),
             lend_at: Instant::START,
             was_blocked: false,

@@ -14,7 +14,7 @@ use crate::fleet::Revisit;
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
 use crate::stats::Stats;
-use crate::time::{DEADLINE, DELIVERY, LONG_AGO, Micros, SILENCE, millis};
+use crate::time::{DEADLINE, DELIVERY, LONG_AGO, Micros, NEVER, SILENCE, millis};
 use crate::trace::Common;
 
 /// Stored traces that are judged again in one period, while nothing else waits: about a tenth of a core's work.
@@ -126,7 +126,8 @@ impl Coordinator {
         self.latecomers.tick(fleet, &mut rounds.rulings, settings.cluster_key, (*store_clock, *store_step), *now);
         // A latecomer's gap must be in the store before any other host's is lifted.
         rounds.rulings.holds_lifts = !self.newcomers.is_empty() || self.latecomers.is_asking();
-        if let Some(mut decree) = rounds.rule(fleet, *store_clock, *now) {
+        let lent_since = self.lent_at.iter().copied().min().unwrap_or(NEVER);
+        if let Some(mut decree) = rounds.rule(fleet, lent_since, *store_clock, *now) {
             let Decree { since_unix_us, rulings, .. } = Arc::make_mut(&mut decree);
             *since_unix_us = store_step.least_reading_us(*since_unix_us);
             rulings.iter_mut().for_each(|ruling| ruling.change = ruling.change.clone().in_version(*cluster_version));

@@ -111,7 +111,12 @@ impl Coordinator {
     }
 
     pub fn handle_done(&mut self, Done { number, work, assumed, verdicts }: Done) {
-        self.jobs.extend(verdicts);
+        verdicts.into_iter().for_each(|job| self.lend(job));
+        self.lent_at
+            .iter()
+            .position(|&at| at == assumed.now)
+            .map(|place| self.lent_at.swap_remove(place))
+            .expect("it was lent");
         match work {
             Work::Turn(part, _) => self.end_turn(number, part, assumed),
             Work::Verdict(mut giant) => {
@@ -119,6 +124,11 @@ impl Coordinator {
                 self.parts[number].input.giants.push(*giant);
             }
         }
+    }
+
+    fn lend(&mut self, job: Job) {
+        self.lent_at.push(job.snapshot.now);
+        self.jobs.push(job);
     }
 
     /// It knows only of the parts that are here.
@@ -173,7 +183,7 @@ impl Coordinator {
                 && let Some(part) = self.take_out(number)
             {
                 let snapshot = Arc::clone(snapshot.get_or_insert_with(|| Arc::new(self.common.clone())));
-                self.jobs.push(Job { number, work: Work::Turn(part, self.quota(number)), snapshot });
+                self.lend(Job { number, work: Work::Turn(part, self.quota(number)), snapshot });
             }
         }
     }
@@ -181,8 +191,9 @@ impl Coordinator {
     fn take_turn(&mut self, number: usize, decides: bool) {
         if let Some(mut part) = self.take_out(number) {
             part.take_turn(&self.common, self.quota(number), decides);
-            let verdict = |giant| Job::verdict(number, giant, Arc::new(self.common.clone()));
-            self.jobs.extend(part.leaving.drain(..).map(verdict));
+            for giant in part.leaving.drain(..) {
+                self.lend(Job::verdict(number, giant, Arc::new(self.common.clone())));
+            }
             self.take_back(number, part, Assumed::of(&self.common));
         }
     }

@@ -69,11 +69,9 @@ impl Rounds {
 
     /// How the standing traces of a round are put to a host that is sent it for the first time.
     pub(super) fn standing_for(&self, host: &Host, number: u64, now: Instant) -> Standing {
-        // A hit in the round that named a trace may have come after its seal, so only an answer to the fingerprints lifts a gap.
-        let may_lift = self.rulings.awaits(host.id, number);
-        let is_awaited = |round: &&super::Round| round.tally.is_some() || may_lift;
+        let is_awaited = |round: &&super::Round| round.tally.is_some() || self.rulings.awaits(host.id, number);
         match self.get(number).filter(is_awaited).and_then(|round| round.stands_on.clone()) {
-            Some(named) if !may_lift && self.is_covered(host, named.clone(), now) => Standing::Covered,
+            Some(named) if self.is_covered(host, named.clone(), now) => Standing::Covered,
             Some(_) => Standing::Sent,
             None => Standing::LeftOut,
         }

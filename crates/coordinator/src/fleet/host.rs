@@ -223,7 +223,6 @@ impl Host {
     }
 
     /// Whether the agent on its link alerts for every record that follows its answer to a round, even one that a piece has carried.
-    #[expect(dead_code, reason = "no ruling lifts the gap of a participant yet")]
     pub(crate) fn has_true_answers(&self) -> bool {
         self.has_true_answers && self.link.is_some()
     }

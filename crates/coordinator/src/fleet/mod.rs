@@ -293,11 +293,6 @@ impl Fleet {
         self.patience.is_congested()
     }
 
-    /// Whether answers queue for over half of the usual wait.
-    pub(crate) fn is_very_congested(&self) -> bool {
-        self.patience.waits(self.usual_wait()) > patience::CONGESTED_WAITS.0
-    }
-
     /// Whether it has too many traces to judge them all again.
     pub(crate) fn is_storm(&self) -> bool {
         self.is_storm
@@ -354,6 +349,11 @@ impl Fleet {
         let may_be_held_up_here =
             host.quiet_since().is_some_and(|since| self.patience.is_congested_since(since + SILENCE));
         !self.is_silent(host, now) || now - link.heard_at < STALL || (may_be_held_up_here && !self.is_storm)
+    }
+
+    /// When a seal gives up on a visit that a silent host has.
+    pub(crate) fn waits_for_visit_until(&self, host: &Host, now: Instant) -> Instant {
+        host.quiet_since().unwrap_or(now).max(self.resumed_at) + LAST_CALL
     }
 
     /// Whether rounds have waited long enough for a host that sends nothing. Congestion adds little to that wait, which holds

@@ -18,9 +18,9 @@ use super::closing::{Alert, Standing};
 use super::host::SentRound;
 use super::repeats::RecentRounds;
 use super::unkept::TIME_TO_ANSWER;
-use super::{Fleet, Host, RemoteClock};
+use super::{Fleet, Host, PROMPT, RemoteClock};
 use crate::ids::HostIndex;
-use crate::rulings::{Batch, Rulings};
+use crate::rulings::{Batch, Heard, Rulings};
 use crate::settings::Settings;
 use crate::snapshot::{Cow, Private};
 use crate::time::{DELIVERY, HORIZON, Instant, LONGEST_ROUND_INTERVAL, Micros, WATCH, halved_to, millis, next_beat};
@@ -92,6 +92,11 @@ impl Round {
     /// Whether a seal can name each host that has yet to answer. No ruling lifts the gap that stands for more.
     pub(crate) fn awaits_few(&self) -> bool {
         self.tally.as_ref().is_some_and(|tally| tally.awaited().len() <= MOST_LISTED)
+    }
+
+    /// Whether a seal may rest on it without the answers that it lacks, so that a ruling may need those.
+    pub(crate) fn may_be_sealed_on(&self, now: Instant) -> bool {
+        self.tally.is_some() && (self.is_settled || now - self.asked_at >= PROMPT)
     }
 
     /// Whether the answers that it lacks are probably held up by this coordinator's overload. A few hosts that send nothing are
@@ -180,9 +185,15 @@ impl Rounds {
         Self { sealer, rulings: Rulings::new(sealer).into(), ..Self::default() }
     }
 
-    /// The next decree for the store, if one is due.
-    pub(crate) fn rule(&mut self, fleet: &Fleet, store_clock: RemoteClock, now: Instant) -> Option<Arc<Decree>> {
-        self.rulings.tick(fleet, self.first, store_clock, now)
+    /// The next decree for the store, if one is due. No job that has yet to end began before `lent_since`.
+    pub(crate) fn rule(
+        &mut self,
+        fleet: &Fleet,
+        lent_since: Instant,
+        store_clock: RemoteClock,
+        now: Instant,
+    ) -> Option<Arc<Decree>> {
+        self.rulings.tick(fleet, (self.first, lent_since), store_clock, now)
     }
 
     pub(crate) fn next_number(&self) -> u64 {
@@ -474,11 +485,16 @@ impl Rounds {
                 let has_nothing_new = sent.standing == Standing::Covered && hits.len() == answer.hits.len();
                 tally.hear(host.id, Answer { has_nothing_new, ..host.answer(answer.losses, now) });
             }
-            if !is_look && self.rulings.awaits(host.id, answer.round) {
-                let places = hits.iter().chain(&answer.stored);
-                let held = places.filter_map(|&place| *round.traces.get(place as usize)?).collect();
-                let batch = Batch { sealer: self.sealer, number: answer.round, asked_at: round.asked_at };
-                self.rulings.note_answer(host.id, batch, host.answer(answer.losses, now), held);
+            if !is_look && (round.may_be_sealed_on(now) || self.rulings.awaits(host.id, answer.round)) {
+                let held = hits.iter().chain(&answer.stored).filter_map(|&place| *round.traces.get(place as usize)?);
+                let heard = Heard {
+                    host: host.id,
+                    batch: Batch { sealer: self.sealer, number: answer.round, asked_at: round.asked_at },
+                    answer: host.answer(answer.losses, now),
+                    has_alerted_all: sent.standing == Standing::Covered && host.has_true_answers(),
+                    at: now,
+                };
+                self.rulings.note_answer(heard, held);
             }
         }
         self.catch_up(fleet, index, now);

@@ -95,7 +95,8 @@ impl Turn<'_> {
             self.table.finished -= 1;
             return;
         }
-        let collection = self.table.unsettle(ticket, Reopening::Round, |trace| trace.leave(fate, until, &mut self.shared));
+        let collection =
+            self.table.unsettle(ticket, Reopening::Round, |trace| trace.leave(fate, until, &mut self.shared));
         if !collection.phase.is_committing() {
             self.table.touch(ticket);
         }

@@ -6,8 +6,8 @@
 //! | tell it | when | so that |
 //! | --- | --- | --- |
 //! | [`Rulings::doubt`] | A host may have lost late work of a batch. | Its seals get a gap for that host. |
-//! | [`Rulings::note_sent`] | A seal leaves with silent bystanders. | Their answers can lift their gaps. |
-//! | [`Rulings::note_answer`], [`Rulings::note_ask`] | Such a host answers the batch, or is asked for a trace. | A lift leaves out what that host holds. |
+//! | [`Rulings::note_sent`] | A seal leaves with silent hosts. | Their answers can lift their gaps. |
+//! | [`Rulings::note_answer`], [`Rulings::note_ask`] | A host answers a round late, or is asked for a trace. | A lift leaves out what that host holds. |
 //! | [`Rulings::note_committed`] | A seal is acknowledged. | The rulings that overtook it are made again. |
 //!
 //! A trace that a ruling cannot settle is handed back as [`Unsettled`], to be judged again when its hosts are back.
@@ -21,12 +21,11 @@ use std::sync::Arc;
 
 use backtrail_model::ruling::{Change, Decree};
 use backtrail_model::{Doubt, HostId, Text, TraceId};
-use backtrail_proof::Answer;
 use compact_str::format_compact;
 
 use self::decrees::{Decrees, Draft, Subject};
 use self::silences::Silences;
-pub(crate) use self::silences::Silent;
+pub(crate) use self::silences::{Heard, Member, Silent};
 pub(crate) use self::unfiled::Concerned;
 use self::unfiled::Unfiled;
 use crate::fleet::{Fleet, RemoteClock};
@@ -99,8 +98,9 @@ impl Rulings {
         self.doubts.push((batch, loss.clone(), traces));
     }
 
-    pub(crate) fn note_sent(&mut self, silent: Silent) {
-        self.silences.note_sent(silent);
+    /// `made_at` is the time of the snapshot on which the seal was made.
+    pub(crate) fn note_sent(&mut self, silent: Silent, made_at: Instant) {
+        self.silences.note_sent(silent, made_at);
     }
 
     /// Whether some seal of the batch waits for the host's answer to it.
@@ -109,13 +109,13 @@ impl Rulings {
     }
 
     /// `held` are the batch's traces that the host holds or has evicted, whether or not it thinks that they are stored.
-    pub(crate) fn note_answer(&mut self, host: HostId, batch: Batch, answer: Answer, held: Vec<TraceId>) {
-        self.silences.note_answer(host, batch, answer, held);
+    pub(crate) fn note_answer(&mut self, heard: Heard, held: impl Iterator<Item = TraceId>) {
+        self.silences.note_answer(heard, held);
     }
 
     /// A host's answer leaves out what it has sent to a collection, which may not have stored it yet.
-    pub(crate) fn note_ask(&mut self, host: HostId, trace: TraceId) {
-        self.silences.note_ask(host, trace);
+    pub(crate) fn note_ask(&mut self, host: HostId, trace: TraceId, now: Instant) {
+        self.silences.note_ask(host, trace, now);
     }
 
     /// Some host holds more of these traces, so no answer lifts a gap of theirs.
@@ -144,11 +144,12 @@ impl Rulings {
         self.unsettled.extend(self.decrees.acknowledge(serial));
     }
 
-    /// No host will answer a batch before `first_batch`, and no seal of one is on its way.
+    /// No host will answer a batch before `first_batch`, and no seal of one is on its way. Every seal that was made before
+    /// `noted_until` has been [noted](Self::note_sent).
     pub(crate) fn tick(
         &mut self,
         fleet: &Fleet,
-        first_batch: u64,
+        (first_batch, noted_until): (u64, Instant),
         clock: RemoteClock,
         now: Instant,
     ) -> Option<Arc<Decree>> {
@@ -163,10 +164,11 @@ impl Rulings {
         }
         if !self.holds_lifts {
             let doubt = |loss: Loss| loss.change(clock, now);
-            for draft in self.silences.settle(fleet, first_batch, &doubt, &mut self.unsettled) {
+            for draft in self.silences.settle(fleet, (first_batch, noted_until), &doubt, &mut self.unsettled) {
                 self.rule(draft, &[]);
             }
         }
+        self.silences.forget(noted_until);
         self.standing = self.standing.split_off(&first_batch);
         self.unfiled.forget_before(first_batch);
         self.decrees.take_due(self.sealer, clock, now)

@@ -56,10 +56,18 @@ impl Finished {
         let had_stock_sdks = search.doubts_stock_sdks();
         search.conclude(closing, *start);
         // The fleet's first stock SDK can hide a request's start.
-        if search.doubts_stock_sdks() != had_stock_sdks || search.doubts.iter().any(|(host, _)| dialled.contains(host)) {
+        if search.doubts_stock_sdks() != had_stock_sdks || search.doubts.iter().any(|(host, _)| dialled.contains(host))
+        {
             return false;
         }
-        let doubts = Doubts { roll: Some(closing.last), since: *since, stored: &[], fired_at: self.dates.fired_at, common };
+        let doubts = Doubts {
+            roll: Some(closing.last),
+            named: Some(closing.named),
+            since: *since,
+            stored: &[],
+            fired_at: self.dates.fired_at,
+            common,
+        };
         let findings = doubts.of_search(search);
         if findings.iter().any(|found| found.expiry.min(self.dates.last_call()) > search.until) {
             return false;

@@ -59,8 +59,7 @@ impl Batch {
 
     /// `None` while the closing round is worth waiting for.
     ///
-    /// A host that is still stalled at the deadline may be behind a stalled relay, so its traces are reopened to be sealed
-    /// without its name. In a storm that would leave too many to judge again. The seals then name it, and one ruling lifts that.
+    /// A host that has not answered by the deadline gets a gap, which a ruling lifts when it does.
     /// Only answers that this coordinator's own overload holds up are waited for past the deadline.
     pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Option<Fate<'a>> {
         let Common { fleet, rounds, now, .. } = common;
@@ -71,7 +70,7 @@ impl Batch {
                 || closing.map_or(fleet.is_overloaded(), |round| round.is_held_up_here(fleet, *now))
             {
                 return None;
-            } else if !(fleet.is_storm() && closing.is_some_and(Round::awaits_few)) {
+            } else if !closing.is_some_and(Round::awaits_few) {
                 return Some(Fate::Reopened);
             }
         }
@@ -82,7 +81,7 @@ impl Batch {
             if *now < (self.fired_at + DEADLINE).min(last.asked_at() + STALL) {
                 return None;
             }
-            if fleet.is_mostly_mute(*now) || (*now >= self.fired_at + DEADLINE && !fleet.is_storm()) {
+            if fleet.is_mostly_mute(*now) {
                 return Some(Fate::Reopened);
             }
         }

@@ -5,6 +5,7 @@ use backtrail_proof::{Answer, RollCall, Search, Since};
 use compact_str::format_compact;
 
 use super::Common;
+use super::last_call::may_be_stalled;
 use super::reasons::{Finding, LOST_RECORDS, doubt};
 use crate::fleet::Host;
 use crate::time::{Instant, LONG_AGO, Micros};
@@ -13,6 +14,8 @@ const DROPPED: &str = "dropped records that may have been of this request";
 
 pub(super) struct Doubts<'a> {
     pub roll: Option<&'a RollCall>,
+    /// Where that roll call only closed another: the one that named the trace.
+    pub named: Option<&'a RollCall>,
     /// The losses that can explain what a host lacks.
     pub since: Since,
     /// The gaps of the revision that the seal builds on.
@@ -32,16 +35,16 @@ impl Doubts<'_> {
     }
 
     pub(super) fn of(&self, id: HostId, cause: Doubt) -> Finding {
-        let (Common { fleet, now, .. }, answer) = (self.common, self.answer(id));
-        let may_only_be_late = || fleet.get(id).is_some_and(|host| fleet.may_only_be_late(host, *now));
+        let answer = self.answer(id);
         let (cause, detail) = match cause {
             Doubt::NoCounts => {
-                return self.uncounted(id, "has an SDK that keeps no counts, so it may hold spans that this trace lacks");
+                return self
+                    .uncounted(id, "has an SDK that keeps no counts, so it may hold spans that this trace lacks");
             }
             Doubt::Crashed => self.lost_pool(id),
             Doubt::Evicted if answer.is_some_and(|it| has_dropped(it, self.since)) => (cause, Text::const_new(DROPPED)),
             Doubt::Evicted => (cause, Text::const_new(LOST_RECORDS)),
-            Doubt::Unreachable if answer.is_none() && may_only_be_late() => {
+            Doubt::Unreachable if answer.is_none() && self.may_only_be_late(id) => {
                 (Doubt::Late, Text::const_new(self.silence(id)))
             }
             _ => (cause, Text::const_new(self.silence(id))),
@@ -60,6 +63,15 @@ impl Doubts<'_> {
     pub(super) fn of_many_stock_sdks(&self) -> Finding {
         let detail = "any host whose SDK keeps no counts may hold more, and they are too many to list";
         doubt(None, Doubt::NoCounts, Text::const_new(detail), self.fired_at + self.common.fleet.export_delay())
+    }
+
+    /// Whether nothing shows that a host which owes an answer is out of reach. One that misses only the closing round may be
+    /// behind a link or a relay that has stalled.
+    pub(super) fn may_only_be_late(&self, id: HostId) -> bool {
+        let Common { fleet, now, .. } = self.common;
+        let was_heard = self.named.is_some_and(|named| named.answer(id).is_some());
+        let is_stalled = |host: &Host| was_heard && host.link.is_some() && may_be_stalled(host, self.common);
+        fleet.get(id).is_some_and(|host| fleet.may_only_be_late(host, *now) || is_stalled(host))
     }
 
     fn answer(&self, host: HostId) -> Option<&Answer> {
@@ -86,8 +98,7 @@ impl Doubts<'_> {
         let lost_at = first_pool_at.or(pool_lost_at);
         // A stored gap speaks for a host that has not answered this roll call, or that answered it before its loss.
         let is_its_own = |gap: &&Gap| gap.host.as_deref().map(HostId::of) == Some(host) && pool_lost_at.is_none();
-        let stored =
-            |cause| self.stored.iter().filter(is_its_own).find(|gap| gap.cause == Some(cause));
+        let stored = |cause| self.stored.iter().filter(is_its_own).find(|gap| gap.cause == Some(cause));
         let joined = || stored(Doubt::Joined).filter(|_| first_pool_at.is_none());
         if let Some(Gap { cause: Some(cause), detail, .. }) = stored(Doubt::Crashed).or_else(joined) {
             return (*cause, detail.clone());

@@ -2,14 +2,14 @@
 
 use backtrail_model::ruling::{Change, Cohort, HostSum};
 use backtrail_model::{Doubt, Gap, GapReason, HostId, Seal, TraceId};
-use backtrail_proof::{Search, Since};
+use backtrail_proof::{MOST_LISTED, Search, Since};
 
 use super::collection::Collection;
 use super::rolls::Rolls;
 use super::seal::Sealed;
 use super::{Common, Effect, Shared};
 use crate::ids::HostIndex;
-use crate::rulings::Silent;
+use crate::rulings::{Member, Silent};
 use crate::time::{Instant, LONG_AGO};
 
 /// Gives a stored search the changes that rulings have made since.
@@ -57,7 +57,7 @@ impl Collection {
 
 impl Filer<'_> {
     /// Files a seal that begins a watch under the round that ended its search. A loss after that round concerns it,
-    /// though a later round may be under way. Its silent bystanders are left to rulings where that is sound.
+    /// though a later round may be under way. Its silent hosts are left to rulings where that is sound.
     pub(super) fn file(
         &self,
         (since, until): (Since, Instant),
@@ -81,28 +81,40 @@ impl Filer<'_> {
         }
         // A host's return can clear the trace, and only a seal changes a class.
         let may_be_cleared = seal.triggers.iter().any(|trigger| !trigger.cause.silent_host.is_empty());
-        let Some(hosts) = self.liftable(batch, since, gaps, common).filter(|_| !may_be_cleared) else {
+        let Some((hosts, asked)) = self.liftable(batch, since, gaps, common).filter(|_| !may_be_cleared) else {
             return Some(Cohort { batch, silent: HostSum::default(), lacks_nothing_else: gaps.is_empty() });
         };
         sealed.absent.retain(|absent| *absent != hosts);
-        shared.defer(Effect::Silent(Silent { trace: self.trace, batch, hosts, since }));
+        shared.defer(Effect::Silent(Silent { batch, hosts, member: Member { trace: self.trace, since, asked } }));
         Some(Cohort::of(batch, gaps))
     }
 
-    /// The seal's silent bystanders, if a "no" from each would end its gap and change no other.
-    fn liftable(&self, batch: u64, since: Since, gaps: &[Gap], common: &Common) -> Option<Box<[HostId]>> {
+    /// The seal's silent hosts, if a "no" from each would end its gap and change no other. With them comes [`Member::asked`].
+    fn liftable(&self, batch: u64, since: Since, gaps: &[Gap], common: &Common) -> Option<(Box<[HostId]>, u64)> {
         let mut hosts: Box<[HostId]> = gaps.iter().filter_map(Gap::silent_bystander).collect();
-        let tally = common.rounds.get(batch).filter(|_| !hosts.is_empty())?.tally.as_deref()?;
+        let round = common.rounds.get(batch).filter(|round| round.may_be_sealed_on(common.now));
+        let tally = round.filter(|_| (1..=MOST_LISTED).contains(&hosts.len()))?.tally.as_deref()?;
         let is_independent = |gap: &Gap| match gap.cause {
             Some(Doubt::NoCounts) => common.settings.routes.is_empty(),
             _ => gap.reason == GapReason::Unverified && gap.host.is_some(),
         };
-        // A host's answer leaves out what it has sent to this collection, even after the seal.
-        let is_stranger =
-            |&id: &HostId| tally.awaits(id) && common.fleet.find(id).is_some_and(|index| !(self.has_host)(id, index));
+        // A round that did not watch the trace does not say which trace a hit is for.
+        let is_watched = !self.is_revisit || self.rolls.last == Some(batch);
+        if since.lost <= LONG_AGO || !is_watched || !gaps.iter().all(is_independent) {
+            return None;
+        }
         hosts.sort_unstable();
-        // The rounds of a revisit do not say which trace a hit is for.
-        let is_dated = since.lost > LONG_AGO && !self.is_revisit;
-        (is_dated && gaps.iter().all(is_independent) && hosts.iter().all(is_stranger)).then_some(hosts)
+        let named = self.rolls.named_tally(tally, common);
+        let mut asked = 0;
+        for (place, &id) in hosts.iter().enumerate() {
+            let index = common.fleet.find(id).filter(|_| tally.awaits(id))?;
+            if (self.has_host)(id, index) {
+                // A host alerts only for what follows its answer to the round that named the trace. An earlier piece may
+                // come after the seal, unless that answer has come already.
+                named?.answer(id)?;
+                asked |= 1 << place;
+            }
+        }
+        Some((hosts, asked))
     }
 }

@@ -5,7 +5,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use backtrail_model::GapReason;
-use backtrail_proof::{Obligation, RollCall};
+use backtrail_proof::RollCall;
 
 use super::collection::{Collection, LastCall, Phase};
 use super::decide::{Step, Timetable};
@@ -94,17 +94,15 @@ impl Collection {
         if let Break(next) = self.await_late_hosts(&judged, &findings, times, common) {
             return next;
         }
-        // As for a [batch](super::Batch::fate), a storm's seals name a host that has stalled.
-        let may_name =
-            (common.fleet.is_storm() || has_other_gaps(&judged, &findings)) && !common.fleet.is_mostly_mute(common.now);
-        match judged.roll.tally.filter(|_| !may_name && self.is_closing_stalled(judged.roll, common)) {
+        let is_cut_off = common.fleet.is_mostly_mute(common.now) && self.is_closing_stalled(judged.roll, common);
+        match judged.roll.tally.filter(|_| is_cut_off) {
             Some(closing) => self.seal_without(closing, times, shared),
             None => self.seal(judged, shared),
         }
     }
 
-    /// A host that has only just fallen silent may be live behind a stalled link or relay, so the seal does not name it. It
-    /// takes the gap for a first export, and the trace is judged again as soon as that host is back.
+    /// When most hosts fall silent together the trouble is probably here, so the seal does not name them. It takes the gap
+    /// for a first export, and the trace is judged again as soon as they are back.
     fn seal_without(&mut self, closing: &RollCall, times: Timetable, shared: &mut Shared) -> Next {
         self.skip_export_wait(Skip::Stall, shared);
         self.rolls.drop_closing_rounds();
@@ -168,9 +166,6 @@ impl Collection {
         if let Some(stall) = judged.wait_ends.and_then(|_| self.stall_ends(judged, times, common)) {
             return Break(Next::Wait(stall.min(beat)));
         }
-        if let Some(until) = self.queued_answers_due(judged.roll, findings, common) {
-            return Break(Next::Wait(Timer::Stall.at(until).min(beat)));
-        }
         if let Some(until) = self.claimed_piece_due(common) {
             return Break(Next::Work(Timer::Silence.at(until)));
         }
@@ -196,16 +191,6 @@ impl Collection {
         (until > common.now).then_some(Timer::Stall.at(until))
     }
 
-    /// On a very narrow link, a question to a busy host can queue for over a second. Until when the seal
-    /// waits for a host that has only just gone quiet. A storm's seals have [their own rule](Round::is_held_up_here).
-    fn queued_answers_due(&self, roll: Roll<'_>, findings: &[Finding], common: &Common) -> Option<Instant> {
-        let fleet = Some(&common.fleet).filter(|fleet| fleet.is_very_congested() && !fleet.is_storm())?;
-        let unreachable = findings.iter().filter(|found| found.gap.broad_reason() == GapReason::Unreachable);
-        let late = unreachable.filter_map(|found| found.host).chain(roll.tally.into_iter().flat_map(RollCall::awaited));
-        let stalled_until = late.filter_map(|id| fleet.get(id)?.stalled_until()).max()?;
-        Some(stalled_until.min(self.dates.fired_at + DEADLINE + SILENCE)).filter(|&until| until > common.now)
-    }
-
     /// Until when the seal waits for records that a live host has claimed, though the last roll call's time is up. A host that has
     /// just changed its link claims all of its records again, and gets a little longer to send them.
     fn claimed_piece_due(&self, Common { fleet, now, .. }: &Common) -> Option<Instant> {
@@ -219,18 +204,10 @@ impl Collection {
 
     /// Whether only hosts that may be stalled owe the closing round their answers.
     fn is_closing_stalled(&self, roll: Roll<'_>, common: &Common) -> bool {
-        let named = roll.tally.and_then(|last| self.rolls.named_before(last.asked_at(), common)?.tally.as_deref());
+        let named = roll.tally.and_then(|last| self.rolls.named_tally(last, common));
         let is_stalled = |host: &Host| may_be_stalled(host, common);
         roll.tally.zip(named).is_some_and(|(last, named)| is_held_up_only_by(last, named, &common.fleet, is_stalled))
     }
-}
-
-/// Whether the seal has a gap whatever its stalled hosts say, and its closing round rules out a first export on all the others.
-fn has_other_gaps(Judged { verdict, roll, .. }: &Judged<'_>, findings: &[Finding]) -> bool {
-    let is_awaited = |found: &&Finding| found.host.zip(roll.tally).is_some_and(|(id, tally)| tally.awaits(id));
-    !verdict.open.contains(&Obligation::FirstExport)
-        && findings.iter().filter(is_awaited).all(|found| found.gap.reason == GapReason::Unverified)
-        && !findings.iter().all(|found| is_awaited(&found))
 }
 
 /// Whether a host that owes an answer may only be stalled, has just changed its link, or has lost it with most others.

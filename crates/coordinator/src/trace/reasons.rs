@@ -7,7 +7,7 @@
 //! | the host | reason | expiry |
 //! | --- | --- | --- |
 //! | lost the pool that had the records, or left with it | `crashed` | at once |
-//! | has not answered | `late` if it [may only be late](crate::fleet::Fleet::may_only_be_late), and otherwise `unreachable` | when it has been silent for as long as a seal can wait |
+//! | has not answered | `late` if it [may only be late](Doubts::may_only_be_late), and otherwise `unreachable` | when it has been silent for as long as a seal can wait |
 //! | evicted or dropped records in the request's time | `evicted` | at once |
 //! | has sent all that it has of a visit that has ended | `unrecorded` | at once |
 //! | none of these | `running` for a visit with no end, `unanswered` for a call, and otherwise `late` | the last call |
@@ -31,7 +31,7 @@ use super::dates::Dates;
 use super::doubts::{Doubts, has_dropped};
 use super::exports::ExportWait;
 use crate::fleet::{Fleet, Host};
-use crate::time::{Earliest, HORIZON, Instant, LAST_CALL, LONG_AGO, Latest, Micros, NEVER, STALL, WALK_LIMIT};
+use crate::time::{Earliest, HORIZON, Instant, LONG_AGO, Latest, Micros, NEVER, STALL, WALK_LIMIT};
 
 const LOST_POOL: &str = "lost its pool, and its part of this request with it";
 pub(super) const LOST_RECORDS: &str = "lost records that may have been of this request";
@@ -348,7 +348,8 @@ impl<'a> Reasons<'a> {
 
     fn doubts(&self) -> Doubts<'a> {
         let (stored, fired_at) = (self.collection.stored_gaps(), self.collection.dates.fired_at);
-        Doubts { roll: self.roll, since: self.since(), stored, fired_at, common: self.common }
+        let named = self.roll.and_then(|roll| self.collection.rolls.named_tally(roll, self.common));
+        Doubts { roll: self.roll, named, since: self.since(), stored, fired_at, common: self.common }
     }
 
     fn since(&self) -> Since {
@@ -388,8 +389,8 @@ impl<'a> Reasons<'a> {
         let is_away = host.link.is_none() || fleet.is_silent(host, *now);
         let owes = self.collection.walk.get(index).is_none_or(|stream| stream.generation == 0 || stream.owes());
         let has_answered = self.roll.map(|roll| !roll.awaits(id));
-        let reason = if fleet.may_only_be_late(host, *now) { GapReason::Late } else { GapReason::Unreachable };
-        let expiry = host.quiet_since().unwrap_or(*now).max(fleet.resumed_at) + LAST_CALL;
+        let reason = if self.doubts().may_only_be_late(id) { GapReason::Late } else { GapReason::Unreachable };
+        let expiry = fleet.waits_for_visit_until(host, *now);
         (has_answered == Some(false) || (is_away && (owes || has_answered.is_none())))
             .then(|| finding(Some(id), reason, Gap::NO_ANSWER, expiry))
     }
@@ -423,7 +424,11 @@ impl<'a> Reasons<'a> {
             // It was out of the roster at the roll call, and has come back since.
             Some(Doubt::Unreachable) => Some(finding(Some(id), GapReason::Unreachable, Gap::NO_ANSWER, LONG_AGO)),
             Some(_) => {
-                let how = if self.answer(id).is_some_and(|answer| has_dropped(answer, since)) { "dropped" } else { "evicted" };
+                let how = if self.answer(id).is_some_and(|answer| has_dropped(answer, since)) {
+                    "dropped"
+                } else {
+                    "evicted"
+                };
                 Some(finding(Some(id), GapReason::Evicted, format_compact!("{detail}; it has {how} records"), LONG_AGO))
             }
             None => None,

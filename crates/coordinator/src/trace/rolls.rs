@@ -1,6 +1,6 @@
 //! The rounds that one trace has been put to the fleet in, and which of their tallies its verdict rests on.
 
-use backtrail_model::Rank;
+use backtrail_model::{Gap, Rank};
 use backtrail_proof::RollCall;
 
 use super::collection::Collection;
@@ -66,6 +66,11 @@ impl Rolls {
         common.rounds.get(self.named?).filter(|named| self.last > self.named && named.asked_at < asked_at)
     }
 
+    /// The tally of the round that named the trace, if this one's round only closed it.
+    pub(super) fn named_tally<'a>(&self, last: &RollCall, common: &'a Common) -> Option<&'a RollCall> {
+        self.named_before(last.asked_at(), common)?.tally.as_deref()
+    }
+
     /// What a search rests on that has reached the round which was called at that time.
     pub(super) fn footing(&self, tallied_at: Instant, common: &Common) -> Footing {
         Footing { as_of: self.named_before(tallied_at, common).map_or(tallied_at, |named| named.asked_at), tallied_at }
@@ -103,7 +108,7 @@ impl Collection {
         }
         let standing = self.round_to_stand_on(shared.common());
         self.rolls.enter(standing, shared.common());
-        self.rolls.is_watched = !self.is_only_judged_again();
+        self.rolls.is_watched = self.begins_watch();
         shared.defer(Effect::Roll(Entrant {
             fingerprint: shared.settings.cluster_key.fingerprint(self.trace),
             // Late work never takes the place of a trace that has no revision yet.
@@ -122,7 +127,13 @@ impl Collection {
         let recorded_at = self.dates.last_records.map_or(LONG_AGO, |(at, _)| at.instant());
         let changed_at = self.dates.changed_at.max(recorded_at).max(self.stored_search_ends());
         let is_fresh = common.now - round.asked_at < DEADLINE && changed_at <= round.asked_at;
-        self.rolls.named.filter(|_| is_fresh && self.rolls.is_watched != self.is_only_judged_again())
+        self.rolls.named.filter(|_| is_fresh && self.rolls.is_watched == self.begins_watch())
+    }
+
+    /// Whether its next roll call begins a watch. A trace that is only judged again has none, or each such revision could cause
+    /// the next. But one that ends its wait for a first export does that once, and its watch lets rulings lift its gaps.
+    fn begins_watch(&self) -> bool {
+        !self.is_only_judged_again() || self.stored_gaps().iter().any(Gap::awaits_export)
     }
 
     pub(super) fn stored_search_ends(&self) -> Instant {

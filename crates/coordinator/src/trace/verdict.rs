@@ -114,7 +114,7 @@ impl Collection {
             began_inside: began_inside(self.trace),
             earlier: self.base.as_ref().and_then(|base| base.search.as_ref()),
             roll,
-            named: roll.and_then(|roll| self.rolls.named_before(roll.asked_at(), common)?.tally.as_deref()),
+            named: roll.and_then(|roll| self.rolls.named_tally(roll, common)),
             all_calls_direct: common.settings.all_calls_direct && !self.may_have_lost_late_work(common),
             is_off_route: &|host, calls| is_off_route(host, calls, common),
         };

@@ -11,6 +11,7 @@ use super::reasons::Finding;
 use super::rolls::Roll;
 use super::timer::{Alarm, Timer};
 use super::verdict::Judged;
+use super::walk::Stream;
 use super::{Common, Next, Shared};
 use crate::fleet::Round;
 use crate::time::{Instant, LONG_AGO, LONGEST_ROUND_INTERVAL, next_beat};
@@ -32,6 +33,23 @@ impl Collection {
         }
         let poll = Timer::Poll.at(shared.now + LONGEST_ROUND_INTERVAL);
         Break(Next::Wait(self.pin_in_time(shared).min(poll)))
+    }
+
+    /// No verdict can seal a first revision while it still waits for a visit that a silent host has been asked for, and that
+    /// host's piece would outdate the verdict.
+    pub(super) fn await_silent_hosts(&mut self, times: Timetable, shared: &mut Shared) -> Step {
+        let common @ Common { fleet, now, .. } = shared.common();
+        let owes_visit = |stream: &&Stream| {
+            let is_named = stream.received == 0 && stream.lead.named().next().is_some();
+            stream.owes() && (is_named || stream.lead.unread().is_some()) && stream.is_subscribed(fleet)
+        };
+        let expiries = self.walk.iter().filter(owes_visit).map(|it| fleet.waits_for_visit_until(&fleet[it.host], *now));
+        let Some(expiry) = expiries.max().filter(|expiry| expiry > now && self.needs_roll_call(common)) else {
+            return Continue(());
+        };
+        // No change in the fleet can bring the seal before a first export is due.
+        let poll = self.export_wait_ends(common).map_or(times.poll, |at| times.poll.max(Timer::Poll.at(at)));
+        Break(Next::Wait(self.pin_in_time(shared).min(poll).min(Timer::Expiry.at(expiry))))
     }
 
     /// A piece is left unread only if its visits are whole, so nothing but a roll call can be lacking.

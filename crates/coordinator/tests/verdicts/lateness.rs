@@ -80,6 +80,14 @@ fn a_trace_that_begins_after_its_wait_is_judged_once() {
 }
 
 #[test]
+fn busy_hosts_that_are_always_late_cost_no_verdict_and_no_read() {
+    let storm = play(Trouble::LateHosts);
+    let stats = storm.core.stats();
+    assert!(storm.doubted > storm.fired / 2, "{} of {}", storm.doubted, storm.fired);
+    assert!(stats.verdicts - storm.fired < storm.fired / 100 && stats.prior_reads == 0, "{stats:?}");
+}
+
+#[test]
 fn a_host_that_stalls_has_only_its_own_traces_read_back() {
     let waste = waste(Trouble::Stalls);
     assert!(waste.verdicts < 2 * waste.seals_with_gaps && waste.reads < waste.seals_with_gaps / 10, "{waste:?}");
@@ -205,8 +213,7 @@ fn a_coordinator_with_under_a_quarter_of_its_weight_seals_within_seven_seconds()
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: it waits")]
-fn known_issue_a_coordinator_whose_hosts_have_answered_late_seals_within_seven_seconds() {
+fn a_coordinator_whose_hosts_have_answered_late_seals_within_seven_seconds() {
     let mut rig = Rig::on_defaults(8);
     rig.hosts.iter_mut().for_each(|host| host.delay_ms = 400);
     flood(&mut rig, Class::Slow, 1);
@@ -221,8 +228,7 @@ fn known_issue_a_coordinator_whose_hosts_have_answered_late_seals_within_seven_s
         rig.run(ms);
         rig.revisions.iter().filter(|(_, seal)| seal.trace == crate::rig::TRACE).count()
     });
-    assert_eq!(sealed[1], 1);
-    assert_eq!(sealed[0], 1, "KNOWN ISSUE: it waits for an answer that may be queued on its own link");
+    assert_eq!(sealed, [1, 1]);
 }
 
 #[test]

@@ -151,6 +151,7 @@ fn a_silent_host_that_answers_while_the_seal_is_made_loses_its_gap() {
     (0..100).for_each(|_| lender.tick());
     lender.run(4000);
     assert_eq!(lender.rig.verdicts(), ["3 spans, host-5 unverified", "3 spans"]);
+    assert_eq!(lender.rig.prior_reads, 0);
 }
 
 #[test]
@@ -172,4 +173,20 @@ fn a_loss_while_the_seal_is_made_casts_its_doubt() {
             assert_eq!(verdicts, ["2 spans", "2 spans, host-1 unverified"], "loss {number}, {all_calls_direct}");
         }
     }
+}
+
+#[test]
+fn a_silent_host_that_claims_a_trace_while_its_seal_is_made_keeps_its_gap() {
+    let mut lender = Lender::while_sealing(|| {
+        let mut rig = Rig::without_wait(8);
+        let (entry, trail) = rig.pair(Via::Proxy);
+        rig.visit(5, entry, &trail);
+        let mut lender = Lender::fire(rig, Settings::default());
+        lender.rig.hosts[5].stalled_until_ms = u64::MAX;
+        lender
+    });
+    lender.rig.hosts[5].stalled_until_ms = 0;
+    (0..100).for_each(|_| lender.tick());
+    lender.run(4000);
+    assert_eq!(lender.rig.verdicts(), ["2 spans, host-5 unverified", "3 spans"]);
 }

@@ -17,6 +17,7 @@ mod headlines;
 mod inventory;
 mod known_issues;
 mod large_fleets;
+mod late_hosts;
 mod lateness;
 mod lending;
 mod limits;
