@@ -149,7 +149,7 @@ impl Rounds {
     /// Whether some host keeps an ended watch open for its late work, and no round has lately asked it whether that is stored.
     pub(super) fn awaits_late_work(&self, fleet: &Fleet, now: Instant) -> bool {
         let is_open = |host: &Host| host.watching.unstored_from.is_some_and(|from| from < self.watched_from);
-        self.log.back().is_some_and(|last| now - last.asked_at >= LOOK_EVERY)
+        self.log.iter().next_back().is_some_and(|last| now - last.asked_at >= LOOK_EVERY)
             && fleet.iter().any(|(_, host)| is_open(host) && host.is_heard(now))
     }
 

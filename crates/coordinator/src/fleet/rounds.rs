@@ -4,7 +4,7 @@
 //! those of the last horizon, newest first. Each then pins what it holds of them, and watches the rest. One that
 //! cannot gets [looks](super::looks). If this coordinator dies, [another](super::inherited) does the same from the store.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -22,7 +22,7 @@ use super::{Fleet, Host, PROMPT, RemoteClock};
 use crate::ids::HostIndex;
 use crate::rulings::{Batch, Heard, Rulings};
 use crate::settings::Settings;
-use crate::snapshot::{Cow, Private};
+use crate::snapshot::{Log, Private};
 use crate::time::{DELIVERY, HORIZON, Instant, LONGEST_ROUND_INTERVAL, Micros, WATCH, halved_to, millis, next_beat};
 
 /// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds. Rounds
@@ -159,7 +159,7 @@ pub(crate) struct Rounds {
     pub(super) sealer: u64,
     /// The number of the first of `log`. The round being filled follows the last.
     pub(super) first: u64,
-    pub(super) log: VecDeque<Cow<Round>>,
+    pub(super) log: Log<Round>,
     bytes: usize,
     /// The rounds before these numbers have given up their tallies, and have settled.
     tallied_from: u64,
@@ -217,11 +217,11 @@ impl Rounds {
 
     /// `None` if it is still being filled, or has been forgotten.
     pub(crate) fn get(&self, number: u64) -> Option<&Round> {
-        Some(self.log.get(number.checked_sub(self.first)? as usize)?)
+        self.log.get(number.checked_sub(self.first)? as usize)
     }
 
     fn get_mut(&mut self, number: u64) -> Option<&mut Round> {
-        Some(self.log.get_mut(number.checked_sub(self.first)? as usize)?)
+        self.log.get_mut(number.checked_sub(self.first)? as usize)
     }
 
     pub(super) fn first_asked_after(&self, time: Instant) -> u64 {
@@ -294,7 +294,7 @@ impl Rounds {
             watch: HORIZON,
         };
         self.bytes += round.bytes();
-        self.log.push_back(round.into());
+        self.log.push_back(round);
         fleet.indices().into_iter().for_each(|index| _ = fleet[index].rounds_unsent.insert(number));
         self.catch_up_all(fleet, now);
     }
@@ -309,8 +309,8 @@ impl Rounds {
         for number in self.unsettled_from..self.next_number() {
             let Some(round) = self.get(number).filter(|round| !round.is_settled) else { continue };
             let recent = self.log.iter().rev().take((self.next_number() - self.tallied_from) as usize);
-            let mut overdue = recent.filter(|round| fleet.is_overdue(round.asked_at, now));
-            let overdue = overdue.find_map(|round| round.tally.as_deref());
+            let overdue =
+                recent.filter(|round| fleet.is_overdue(round.asked_at, now)).find_map(|it| it.tally.as_deref());
             let is_given_up = |id| {
                 overdue.is_some_and(|tally| tally.awaits(id))
                     || fleet.get(id).is_none_or(|host| fleet.holds_up_no_round(host, now))
@@ -319,7 +319,7 @@ impl Rounds {
                 || round.tally.as_ref().is_none_or(|tally| tally.awaited().all(is_given_up))
             {
                 woken.extend(&round.tickets);
-                self.log[(number - self.first) as usize].is_settled = true;
+                self.get_mut(number).expect("it was just read").is_settled = true;
             }
         }
         while self.get(self.unsettled_from).is_some_and(|round| round.is_settled) {
@@ -356,7 +356,7 @@ impl Rounds {
         let cursors = fleet.iter().filter_map(|(_, host)| oldest(host));
         let needed_from = cursors.fold(self.watched_from, u64::min);
         self.give_up_before(self.first_asked_after(now - WATCH - TIME_TO_ANSWER), fleet, now);
-        while let Some(round) = self.log.front()
+        while let Some(round) = self.log.get(0)
             && self.first < self.tallied_from
             && (self.bytes > MOST_LOGGED_BYTES || self.first < needed_from)
         {
@@ -442,7 +442,9 @@ impl Rounds {
         let numbers: Vec<u64> = unanswered.chain(std::mem::take(&mut host.rounds_unsent)).collect();
         let Some(departure) = &host.departure else { return };
         for place in numbers.into_iter().filter_map(|number| number.checked_sub(self.first)) {
-            let Round { call, tickets, tally: Some(tally), .. } = &mut *self.log[place as usize] else { continue };
+            let Some(Round { call, tickets, tally: Some(tally), .. }) = self.log.get_mut(place as usize) else {
+                continue;
+            };
             if let Some(goodbye) = departure.farewell.as_ref().filter(|goodbye| !goodbye.fingerprints.is_empty()) {
                 let batches = call.asked.iter().chain(&call.standing);
                 let asked = batches.flat_map(Fingerprints::to_vec).zip(&*tickets);
