@@ -9,7 +9,7 @@ use super::advance::DECISIONS_PER_TURN;
 use super::backlog::Claim;
 use crate::ids::HostIndex;
 use crate::stats::Reopening;
-use crate::time::{Instant, SILENCE};
+use crate::time::{Instant, LONG_AGO, SILENCE};
 use crate::trace::{Batch, BatchId, Fate, Finished, wants_pins_back};
 
 /// A trace leaves for about a quarter of a decision's work.
@@ -20,6 +20,8 @@ pub(super) struct Settling {
     /// The traces that have yet to enter a closing round, by when they are due.
     pub waiting: BTreeSet<(Instant, Ticket)>,
     batches: BTreeMap<BatchId, Batch>,
+    /// When each batch is next looked at. Hundreds may be waiting for one late host.
+    looks: BTreeSet<(Instant, BatchId)>,
     /// The hosts that wanted their pins back when that was last looked at, and when it may next be.
     pressed: BTreeSet<HostIndex>,
     relieve_at: Instant,
@@ -28,7 +30,12 @@ pub(super) struct Settling {
 impl Settling {
     /// Lists the trace under its rounds, if it has entered a closing round.
     pub(super) fn add_to_batch(&mut self, ticket: Ticket, trace: &Finished) {
-        trace.batch().into_iter().for_each(|id| self.batches.entry(id).or_default().add(ticket, trace));
+        let Some(id) = trace.batch() else { return };
+        let begin = || {
+            self.looks.insert((LONG_AGO, id));
+            Batch::default()
+        };
+        self.batches.entry(id).or_insert_with(begin).add(ticket, trace);
     }
 }
 
@@ -70,20 +77,30 @@ impl Turn<'_> {
 
     fn release_batches(&mut self) {
         let (common, mut room) = (self.shared.common(), LEAVING_PER_TURN);
-        let mut batches = std::mem::take(&mut self.table.settling.batches);
-        batches.retain(|&id, batch| {
-            // Without the roster, a reopened trace would only wait too.
-            let may_leave = |fate: &Fate<'_>| common.fleet.has_roster() || !matches!(fate, Fate::Reopened);
-            let Some(fate) = (room > 0).then(|| batch.fate(id, common)).flatten().filter(may_leave) else {
-                return true;
+        let mut next_looks = Vec::new();
+        while room > 0
+            && let Settling { looks, batches, .. } = &mut self.table.settling
+            && let Some(&(at, id)) = looks.first().filter(|(at, _)| *at <= common.now)
+        {
+            let batch = batches.get_mut(&id).expect("each look is of a batch");
+            let fate = match batch.fate(id, common) {
+                // Without the roster, a reopened trace would only wait too.
+                Ok(Fate::Reopened) if !common.fleet.has_roster() => Err(common.now),
+                fate => fate,
             };
-            let count = room.min(batch.tickets.len());
+            let count = fate.map_or(0, |_| room.min(batch.tickets.len()));
+            let mut tickets = Vec::from_iter(batch.tickets.drain(..count));
+            looks.pop_first();
+            match batch.tickets.is_empty() {
+                true => _ = batches.remove(&id),
+                false => next_looks.push((fate.err().unwrap_or(at), id)),
+            }
+            let Ok(fate) = fate else { continue };
             room -= count;
             let release = |turn: &mut Self, ticket| turn.release(ticket, id, fate);
-            self.each_fetched(batch.tickets.drain(..count), |&ticket| Some(ticket), |_, _| (), release);
-            !batch.tickets.is_empty()
-        });
-        self.table.settling.batches = batches;
+            self.each_fetched(tickets.drain(..), |&ticket| Some(ticket), |_, _| (), release);
+        }
+        self.table.settling.looks.extend(next_looks);
     }
 
     fn release(&mut self, ticket: Ticket, batch: BatchId, fate: Fate<'_>) {

@@ -201,6 +201,13 @@ impl Table {
 
     /// As [`Self::touch`], but leaves a settling trace alone.
     pub(crate) fn touch_live(&mut self, ticket: Ticket) -> Option<&mut Collection> {
+        let collection = self.wake(ticket)?;
+        collection.schedule.stall = None;
+        Some(collection)
+    }
+
+    /// Has the collection looked at, though it has no news.
+    fn wake(&mut self, ticket: Ticket) -> Option<&mut Collection> {
         let collection = slot_mut(&mut self.slots, ticket)?.live_mut()?;
         if !std::mem::replace(&mut collection.schedule.is_dirty, true) {
             self.dirty.push_back(ticket);
@@ -314,7 +321,7 @@ impl Table {
             for ticket in tickets {
                 if let Some(collection) = self.live(ticket).filter(|collection| collection.schedule.alarm.at == time) {
                     collection.schedule.alarm = Alarm::NONE;
-                    self.touch_live(ticket);
+                    self.wake(ticket);
                 }
             }
         }

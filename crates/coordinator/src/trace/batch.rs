@@ -8,12 +8,12 @@ use backtrail_proof::Closing;
 use super::amendment::may_rest_on_routes;
 use super::collection::{Collection, LastCall};
 use super::finished::{Finished, Stage, has_only_bystanders};
-use super::last_call::may_be_stalled;
+use super::last_call::{LATE_BEAT, may_be_stalled};
 use super::rolls::Roll;
 use super::skeleton::Head;
 use super::{Common, Shared};
 use crate::fleet::Round;
-use crate::time::{DEADLINE, Instant, NEVER, STALL};
+use crate::time::{DEADLINE, Instant, NEVER, STALL, next_beat};
 
 /// A batch's two rounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,36 +57,40 @@ impl Batch {
         self.last_call = self.last_call.min(trace.dates.last_call().max(since) - trace.dates.overrun);
     }
 
-    /// `None` while the closing round is worth waiting for.
+    /// While the closing round is worth waiting for, this gives the time of the next look at it instead.
     ///
     /// A host that has not answered by the deadline gets a gap, which a ruling lifts when it does.
     /// Only answers that this coordinator's own overload holds up are waited for past the deadline.
-    pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Option<Fate<'a>> {
+    pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Result<Fate<'a>, Instant> {
         let Common { fleet, rounds, now, .. } = common;
         assert!(fleet.trusts_tallies(), "a tally is of the whole fleet only while the roster is fresh");
+        let is_fresh = rounds.get(id.closing).is_none_or(|round| !round.may_be_sealed_on(*now));
+        let next_look = if is_fresh { *now } else { next_beat(*now, LATE_BEAT) };
         if id.closing == rounds.next_number() || rounds.get(id.closing).is_some_and(|round| !round.is_settled) {
             let closing = rounds.get(id.closing);
-            if *now < LastCall::since(self.last_call).deadline(true, fleet)
-                || closing.map_or(fleet.is_overloaded(), |round| round.is_held_up_here(fleet, *now))
-            {
-                return None;
+            let deadline = LastCall::since(self.last_call).deadline(true, fleet);
+            if *now < deadline {
+                return Err(next_look.min(deadline));
+            } else if closing.map_or(fleet.is_overloaded(), |round| round.is_held_up_here(fleet, *now)) {
+                return Err(next_look);
             } else if !closing.is_some_and(Round::awaits_few) {
-                return Some(Fate::Reopened);
+                return Ok(Fate::Reopened);
             }
         }
         let tally = |number| rounds.get(number)?.tally.as_deref();
-        let Some((named, last)) = tally(id.named).zip(tally(id.closing)) else { return Some(Fate::Reopened) };
+        let Some((named, last)) = tally(id.named).zip(tally(id.closing)) else { return Ok(Fate::Reopened) };
         let mut newly_silent = last.awaited().filter(|&id| !named.awaits(id)).filter_map(|id| fleet.get(id));
         if newly_silent.any(|host| may_be_stalled(host, common)) {
-            if *now < (self.fired_at + DEADLINE).min(last.asked_at() + STALL) {
-                return None;
+            let deadline = (self.fired_at + DEADLINE).min(last.asked_at() + STALL);
+            if *now < deadline {
+                return Err(next_look.min(deadline));
             }
             if fleet.is_mostly_mute(*now) {
-                return Some(Fate::Reopened);
+                return Ok(Fate::Reopened);
             }
         }
         let closing = Closing { named, last };
-        Some(if closing.is_quiet() && !may_rest_on_routes(closing, common) {
+        Ok(if closing.is_quiet() && !may_rest_on_routes(closing, common) {
             Fate::Quiet(closing, closing.newcomers_vouch_after())
         } else {
             Fate::Doubted(closing)

@@ -145,6 +145,15 @@ pub(crate) struct Schedule {
     pub is_dirty: bool,
     /// The last decision was to wait for pieces.
     pub(super) is_pulling: bool,
+    /// The last verdict left it waiting only for late answers, and no news has come since.
+    pub stall: Option<Box<Stall>>,
+}
+
+/// A wait for hosts that owe a round their answers. While one of them does, a verdict would only bring the same wait.
+#[derive(Debug)]
+pub(crate) struct Stall {
+    pub(super) until: Alarm,
+    pub(super) hosts: Vec<HostId>,
 }
 
 /// What a collection counts for in the limit on work in hand, in span bytes.

@@ -13,6 +13,7 @@
 //! | --- | --- |
 //! | [`Collection::await_pieces`] | The hosts that owe records |
 //! | [`Collection::await_change`] | A change in the evidence, or the next verdict that a large trace is allowed |
+//! | [`Collection::await_stall`] | The late answers that the last verdict lacked |
 //! | [`Collection::await_silent_hosts`] | The silent hosts that have been asked for a visit, until a seal would give up on them |
 //! | [`Collection::await_exports`] | The rest of the stock SDKs' exports, once one has come too late for the first roll call |
 //! | [`Collection::await_first_roll_call`] | The same as the next step, for a usual trace whose pieces are still unread |
@@ -119,6 +120,7 @@ impl Collection {
             self.await_roster(shared)?;
         }
         self.await_change(times, shared)?;
+        self.await_stall(times, shared.common())?;
         self.await_silent_hosts(times, shared)?;
         self.await_exports(times, shared.common())?;
         self.await_first_roll_call(times, shared)

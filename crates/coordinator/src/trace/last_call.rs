@@ -4,10 +4,10 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 
-use backtrail_model::GapReason;
-use backtrail_proof::RollCall;
+use backtrail_model::{Doubt, GapReason, HostId};
+use backtrail_proof::{Obligation, RollCall};
 
-use super::collection::{Collection, LastCall, Phase};
+use super::collection::{Collection, LastCall, Phase, Stall};
 use super::decide::{Step, Timetable};
 use super::reasons::Finding;
 use super::rolls::{Roll, answered_by, is_held_up_only_by, round_answered_by};
@@ -22,8 +22,8 @@ use crate::time::{
     DEADLINE, DELIVERY, Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, Micros, NEVER, SILENCE, STALL, millis, next_beat,
 };
 
-/// A first revision that is past its deadline is looked at this often.
-const LATE_BEAT: Micros = millis(50);
+/// A first revision that is past its deadline is looked at this often, and so is a batch that waits for late hosts.
+pub(super) const LATE_BEAT: Micros = millis(50);
 /// From the trigger. Of the promised 10 s, it leaves 1.5 for the commit.
 const TAKEOVER_DEADLINE: Micros = DELIVERY.minus(millis(1500));
 /// An agent that is only being asked notices late that its relay has stopped, so its silence can outlast a stall by this much.
@@ -151,9 +151,14 @@ impl Collection {
         Continue(())
     }
 
-    fn await_late_hosts(&self, judged: &Judged<'_>, findings: &[Finding], times: Timetable, common: &Common) -> Step {
+    fn await_late_hosts(
+        &mut self,
+        judged: &Judged<'_>,
+        findings: &[Finding],
+        times: Timetable,
+        common: &Common,
+    ) -> Step {
         let now = common.now;
-        let beat = Timer::Poll.at(next_beat(now, LONGEST_ROUND_INTERVAL));
         // A named host that has only just fallen silent gets all the time that there is.
         let is_worth_waiting =
             |found: &Finding| found.gap.broad_reason() == GapReason::Unreachable && found.expiry > now;
@@ -164,16 +169,40 @@ impl Collection {
         }
         // A trace that waited for an export has had no earlier roll call in which to wait out a stall.
         if let Some(stall) = judged.wait_ends.and_then(|_| self.stall_ends(judged, times, common)) {
-            return Break(Next::Wait(stall.min(beat)));
+            return Break(self.begin_stall(stall, judged, now));
         }
         if let Some(until) = self.claimed_piece_due(common) {
             return Break(Next::Work(Timer::Silence.at(until)));
         }
         let deadline = self.dates.fired_at + DEADLINE;
         if now < deadline && self.is_closing_stalled(judged.roll, common) {
-            return Break(Next::Wait(Timer::Deadline.at(deadline).min(beat)));
+            return Break(self.begin_stall(Timer::Deadline.at(deadline), judged, now));
         }
         Continue(())
+    }
+
+    /// Waits for the silent hosts that the verdict doubts. A late answer wakes no trace, so it is looked for on a beat.
+    pub(super) fn begin_stall(&mut self, until: Alarm, judged: &Judged<'_>, now: Instant) -> Next {
+        let silent = |open: &Obligation| {
+            if let Obligation::NoMore(host, Doubt::Unreachable) = *open { Some(host) } else { None }
+        };
+        let hosts = judged.verdict.open.iter().filter_map(silent).collect();
+        self.schedule.stall = Some(Box::new(Stall { until, hosts }));
+        Next::Wait(on_beat(until, now))
+    }
+
+    /// Goes on with that wait, with no verdict, while one of those hosts may yet answer.
+    pub(super) fn await_stall(&mut self, times: Timetable, common: &Common) -> Step {
+        let Some(stall) = self.schedule.stall.take() else { return Continue(()) };
+        let (now, tally) = (common.now, self.roll(times.deadline, common).tally);
+        let is_stalled = |&id: &HostId| {
+            tally.is_some_and(|tally| tally.awaits(id))
+                && common.fleet.get(id).and_then(Host::stalled_until) > Some(now)
+        };
+        if now >= stall.until.at || !stall.hosts.iter().any(is_stalled) {
+            return Continue(());
+        }
+        Break(Next::Wait(on_beat(self.schedule.stall.insert(stall).until, now)))
     }
 
     /// Until when a revision that has time waits on for hosts that a round gave up on just as they fell silent.
@@ -208,6 +237,10 @@ impl Collection {
         let is_stalled = |host: &Host| may_be_stalled(host, common);
         roll.tally.zip(named).is_some_and(|(last, named)| is_held_up_only_by(last, named, &common.fleet, is_stalled))
     }
+}
+
+fn on_beat(until: Alarm, now: Instant) -> Alarm {
+    until.min(Timer::Poll.at(next_beat(now, LONGEST_ROUND_INTERVAL)))
 }
 
 /// Whether a host that owes an answer may only be stalled, has just changed its link, or has lost it with most others.

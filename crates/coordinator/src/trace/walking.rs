@@ -14,7 +14,7 @@ use super::verdict::Judged;
 use super::walk::Stream;
 use super::{Common, Next, Shared};
 use crate::fleet::Round;
-use crate::time::{Instant, LONG_AGO, LONGEST_ROUND_INTERVAL, next_beat};
+use crate::time::{Instant, LONG_AGO, LONGEST_ROUND_INTERVAL};
 
 impl Collection {
     fn is_searched_for(&self, common: &Common) -> bool {
@@ -151,8 +151,7 @@ impl Collection {
             return Next::Wait(times.poll);
         }
         if let Some(stall) = self.stall_ends(&judged, times, common) {
-            // A late answer wakes no trace, so it is looked for on a beat.
-            return Next::Wait(times.poll.min(stall).min(Timer::Poll.at(next_beat(now, LONGEST_ROUND_INTERVAL))));
+            return self.begin_stall(stall.min(times.milestone), &judged, now);
         }
         self.seal(judged, shared)
     }
