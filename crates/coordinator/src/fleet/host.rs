@@ -253,6 +253,13 @@ impl Host {
         self.stalled_until() > Some(now) && self.link.as_ref().is_some_and(|link| link.heard_at > asked_at - STALL)
     }
 
+    /// Whether it has sent nothing since well before the oldest ping that it owes.
+    pub(crate) fn was_idle_until_asked(&self) -> bool {
+        self.link
+            .as_ref()
+            .is_some_and(|link| link.pings.front().is_some_and(|&sent| sent - link.heard_at > SILENCE / 2))
+    }
+
     /// Whether it has not been heard since then, and owes nothing that would show it to be silent.
     pub(crate) fn is_idle_since(&self, time: Instant) -> bool {
         self.link.as_deref().is_some_and(|link| link.pings.is_empty() && link.heard_at < time)

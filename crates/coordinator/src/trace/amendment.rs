@@ -60,14 +60,8 @@ impl Finished {
         {
             return false;
         }
-        let doubts = Doubts {
-            roll: Some(closing.last),
-            named: Some(closing.named),
-            since: *since,
-            stored: &[],
-            fired_at: self.dates.fired_at,
-            common,
-        };
+        let doubts =
+            Doubts { roll: Some(closing.last), since: *since, stored: &[], fired_at: self.dates.fired_at, common };
         let findings = doubts.of_search(search);
         if findings.iter().any(|found| found.expiry.min(self.dates.last_call()) > search.until) {
             return false;

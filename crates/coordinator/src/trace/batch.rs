@@ -8,7 +8,7 @@ use backtrail_proof::Closing;
 use super::amendment::may_rest_on_routes;
 use super::collection::{Collection, LastCall};
 use super::finished::{Finished, Stage, has_only_bystanders};
-use super::last_call::{LATE_BEAT, may_be_stalled};
+use super::last_call::{LATE_BEAT, has_clear_silences, may_be_stalled};
 use super::rolls::Roll;
 use super::skeleton::Head;
 use super::{Common, Shared};
@@ -59,7 +59,8 @@ impl Batch {
 
     /// While the closing round is worth waiting for, this gives the time of the next look at it instead.
     ///
-    /// A host that has not answered by the deadline gets a gap, which a ruling lifts when it does.
+    /// A host that has not answered by the deadline gets a gap, which a ruling lifts when it does. Where nothing shows
+    /// whether it is late or out of reach, its traces are reopened to be sealed without its name.
     /// Only answers that this coordinator's own overload holds up are waited for past the deadline.
     pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Result<Fate<'a>, Instant> {
         let Common { fleet, rounds, now, .. } = common;
@@ -79,17 +80,17 @@ impl Batch {
         }
         let tally = |number| rounds.get(number)?.tally.as_deref();
         let Some((named, last)) = tally(id.named).zip(tally(id.closing)) else { return Ok(Fate::Reopened) };
+        let closing = Closing { named, last };
         let mut newly_silent = last.awaited().filter(|&id| !named.awaits(id)).filter_map(|id| fleet.get(id));
         if newly_silent.any(|host| may_be_stalled(host, common)) {
             let deadline = (self.fired_at + DEADLINE).min(last.asked_at() + STALL);
             if *now < deadline {
                 return Err(next_look.min(deadline));
             }
-            if fleet.is_mostly_mute(*now) {
+            if fleet.is_mostly_mute(*now) || !has_clear_silences(closing, common) {
                 return Ok(Fate::Reopened);
             }
         }
-        let closing = Closing { named, last };
         Ok(if closing.is_quiet() && !may_rest_on_routes(closing, common) {
             Fate::Quiet(closing, closing.newcomers_vouch_after())
         } else {

@@ -5,7 +5,6 @@ use backtrail_proof::{Answer, RollCall, Search, Since};
 use compact_str::format_compact;
 
 use super::Common;
-use super::last_call::may_be_stalled;
 use super::reasons::{Finding, LOST_RECORDS, doubt};
 use crate::fleet::Host;
 use crate::time::{Instant, LONG_AGO, Micros};
@@ -14,8 +13,6 @@ const DROPPED: &str = "dropped records that may have been of this request";
 
 pub(super) struct Doubts<'a> {
     pub roll: Option<&'a RollCall>,
-    /// Where that roll call only closed another: the one that named the trace.
-    pub named: Option<&'a RollCall>,
     /// The losses that can explain what a host lacks.
     pub since: Since,
     /// The gaps of the revision that the seal builds on.
@@ -65,13 +62,9 @@ impl Doubts<'_> {
         doubt(None, Doubt::NoCounts, Text::const_new(detail), self.fired_at + self.common.fleet.export_delay())
     }
 
-    /// Whether nothing shows that a host which owes an answer is out of reach. One that misses only the closing round may be
-    /// behind a link or a relay that has stalled.
-    pub(super) fn may_only_be_late(&self, id: HostId) -> bool {
+    fn may_only_be_late(&self, id: HostId) -> bool {
         let Common { fleet, now, .. } = self.common;
-        let was_heard = self.named.is_some_and(|named| named.answer(id).is_some());
-        let is_stalled = |host: &Host| was_heard && host.link.is_some() && may_be_stalled(host, self.common);
-        fleet.get(id).is_some_and(|host| fleet.may_only_be_late(host, *now) || is_stalled(host))
+        fleet.get(id).is_some_and(|host| fleet.may_only_be_late(host, *now))
     }
 
     fn answer(&self, host: HostId) -> Option<&Answer> {

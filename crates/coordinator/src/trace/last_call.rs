@@ -5,7 +5,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use backtrail_model::{Doubt, GapReason, HostId};
-use backtrail_proof::{Obligation, RollCall};
+use backtrail_proof::{Closing, Obligation, RollCall};
 
 use super::collection::{Collection, LastCall, Phase, Stall};
 use super::decide::{Step, Timetable};
@@ -94,15 +94,19 @@ impl Collection {
         if let Break(next) = self.await_late_hosts(&judged, &findings, times, common) {
             return next;
         }
-        let is_cut_off = common.fleet.is_mostly_mute(common.now) && self.is_closing_stalled(judged.roll, common);
-        match judged.roll.tally.filter(|_| is_cut_off) {
+        let named = judged.roll.tally.and_then(|last| self.rolls.named_tally(last, common));
+        let closing = judged.roll.tally.zip(named).map(|(last, named)| Closing { named, last });
+        let may_name = !common.fleet.is_mostly_mute(common.now)
+            && (closing.is_none_or(|closing| has_clear_silences(closing, common))
+                || has_other_gaps(&judged, &findings));
+        match judged.roll.tally.filter(|_| !may_name && self.is_closing_stalled(judged.roll, common)) {
             Some(closing) => self.seal_without(closing, times, shared),
             None => self.seal(judged, shared),
         }
     }
 
-    /// When most hosts fall silent together the trouble is probably here, so the seal does not name them. It takes the gap
-    /// for a first export, and the trace is judged again as soon as they are back.
+    /// A host that may be live behind a stalled link or relay is not called unreachable. The seal takes the gap for a first
+    /// export instead, and the trace is judged again as soon as that host is back.
     fn seal_without(&mut self, closing: &RollCall, times: Timetable, shared: &mut Shared) -> Next {
         self.skip_export_wait(Skip::Stall, shared);
         self.rolls.drop_closing_rounds();
@@ -237,6 +241,23 @@ impl Collection {
         let is_stalled = |host: &Host| may_be_stalled(host, common);
         roll.tally.zip(named).is_some_and(|(last, named)| is_held_up_only_by(last, named, &common.fleet, is_stalled))
     }
+}
+
+/// Whether each host that misses only the closing round is known to be either late or out of reach. One that was idle until it was
+/// asked may have stalled just then, or have died long before.
+pub(super) fn has_clear_silences(Closing { named, last }: Closing<'_>, common: &Common) -> bool {
+    let Common { fleet, now, .. } = common;
+    let mut silent = last.awaited().filter(|&id| !named.awaits(id)).filter_map(|id| fleet.get(id));
+    !silent
+        .any(|host| host.was_idle_until_asked() && may_be_stalled(host, common) && !fleet.may_only_be_late(host, *now))
+}
+
+/// Whether the seal has a gap whatever its stalled hosts say, and its closing round rules out a first export on all the others.
+fn has_other_gaps(Judged { verdict, roll, .. }: &Judged<'_>, findings: &[Finding]) -> bool {
+    let is_awaited = |found: &&Finding| found.host.zip(roll.tally).is_some_and(|(id, tally)| tally.awaits(id));
+    !verdict.open.contains(&Obligation::FirstExport)
+        && findings.iter().filter(is_awaited).all(|found| found.gap.reason == GapReason::Unverified)
+        && !findings.iter().all(|found| is_awaited(&found))
 }
 
 fn on_beat(until: Alarm, now: Instant) -> Alarm {

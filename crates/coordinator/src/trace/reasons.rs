@@ -7,7 +7,7 @@
 //! | the host | reason | expiry |
 //! | --- | --- | --- |
 //! | lost the pool that had the records, or left with it | `crashed` | at once |
-//! | has not answered | `late` if it [may only be late](Doubts::may_only_be_late), and otherwise `unreachable` | when it has been silent for as long as a seal can wait |
+//! | has not answered | `late` if it [may only be late](Fleet::may_only_be_late), and otherwise `unreachable` | when it has been silent for as long as a seal can wait |
 //! | evicted or dropped records in the request's time | `evicted` | at once |
 //! | has sent all that it has of a visit that has ended | `unrecorded` | at once |
 //! | none of these | `running` for a visit with no end, `unanswered` for a call, and otherwise `late` | the last call |
@@ -348,8 +348,7 @@ impl<'a> Reasons<'a> {
 
     fn doubts(&self) -> Doubts<'a> {
         let (stored, fired_at) = (self.collection.stored_gaps(), self.collection.dates.fired_at);
-        let named = self.roll.and_then(|roll| self.collection.rolls.named_tally(roll, self.common));
-        Doubts { roll: self.roll, named, since: self.since(), stored, fired_at, common: self.common }
+        Doubts { roll: self.roll, since: self.since(), stored, fired_at, common: self.common }
     }
 
     fn since(&self) -> Since {
@@ -389,7 +388,7 @@ impl<'a> Reasons<'a> {
         let is_away = host.link.is_none() || fleet.is_silent(host, *now);
         let owes = self.collection.walk.get(index).is_none_or(|stream| stream.generation == 0 || stream.owes());
         let has_answered = self.roll.map(|roll| !roll.awaits(id));
-        let reason = if self.doubts().may_only_be_late(id) { GapReason::Late } else { GapReason::Unreachable };
+        let reason = if fleet.may_only_be_late(host, *now) { GapReason::Late } else { GapReason::Unreachable };
         let expiry = fleet.waits_for_visit_until(host, *now);
         (has_answered == Some(false) || (is_away && (owes || has_answered.is_none())))
             .then(|| finding(Some(id), reason, Gap::NO_ANSWER, expiry))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use backtrail_model::{Class, Doubt, Gap};
+use backtrail_model::{Class, Doubt};
 
 use crate::rig::{Rig, Via};
 
@@ -108,10 +108,10 @@ fn a_request_that_runs_on_is_complete_within_ten_though_round_trips_are_near_the
     assert_eq!((stats.first_export_gaps, stats.revisits, stats.skipped_waits), (1, 1, [0; 5]));
 }
 
-/// Whether the first revision's only gap says that this host is late, which does not blame it.
-fn is_only_late(rig: &Rig, host: usize) -> bool {
-    let is_late = |gap: &Gap| gap.cause == Some(Doubt::Late) && gap.host.as_deref() == Some(&format!("host-{host}"));
-    matches!(&rig.revisions[0].1.gaps[..], [gap] if is_late(gap))
+/// Whether the first revision's only gap is that for a first export, or says truly that this host is late.
+fn blames_nobody(rig: &Rig, host: &str) -> bool {
+    let [gap] = &rig.revisions[0].1.gaps[..] else { return false };
+    gap.awaits_export() || (gap.cause == Some(Doubt::Late) && gap.host.as_deref() == Some(host))
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn a_stall_at_the_end_of_the_wait_blames_no_host() {
         let (first, case) = (rig.verdicts(), format!("host {stalled} at {stalls_at_ms} ms"));
         let may_outlast_deadline = (5100..=5400).contains(&stalls_at_ms);
         assert!(
-            first == ["2 spans"] || may_outlast_deadline && first.len() == 1 && is_only_late(&rig, stalled),
+            first == ["2 spans"] || may_outlast_deadline && first == ["2 spans, ? unverified"],
             "{case}: {first:?}"
         );
         rig.run(900);
@@ -140,7 +140,7 @@ fn a_change_of_relay_that_outlasts_a_stall_at_the_end_of_the_wait_blames_no_host
     rig.collect(0, 3900);
     rig.hosts[1].stalled_until_ms = rig.now_ms + 3200;
     rig.run(3110);
-    assert_eq!((rig.verdicts(), is_only_late(&rig, 1)), (vec!["2 spans, host-1 unverified".into()], true));
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified"]);
     rig.run(500);
     assert_eq!(rig.verdicts()[1..], ["2 spans"]);
 }
@@ -172,7 +172,7 @@ fn a_host_that_finds_another_relay_as_the_deadline_comes_is_not_blamed() {
         rig.start(1);
         rig.run(7200 - linked_at_ms);
         let first = rig.verdicts();
-        assert!(first == ["2 spans"] || is_only_late(&rig, 1), "at {linked_at_ms} ms: {first:?}");
+        assert!(first == ["2 spans"] || blames_nobody(&rig, "host-1"), "at {linked_at_ms} ms: {first:?}");
         rig.run(500);
         assert_eq!(rig.verdicts().pop().unwrap(), "2 spans", "at {linked_at_ms} ms");
     }
@@ -228,8 +228,9 @@ fn a_wait_that_puts_the_last_call_off_keeps_the_deadline_and_costs_no_gap() {
         rig.run(5300);
         rig.hosts[2].is_paused = stalls;
         rig.run(1800 - ends_at_ms);
-        assert_eq!(rig.verdicts(), [if stalls { "1 spans, host-2 unverified" } else { "1 spans" }], "{ends_at_ms} ms");
-        assert_eq!(is_only_late(&rig, 2), stalls);
+        let [(_, seal)] = &rig.revisions[..] else { panic!("{ends_at_ms} ms: {:?}", rig.verdicts()) };
+        let is_right = if stalls { blames_nobody(&rig, "host-2") } else { seal.gaps.is_empty() };
+        assert!(is_right && seal.headline.spans == 1, "{ends_at_ms} ms: {:?}", rig.verdicts());
     }
 }
 
@@ -282,31 +283,30 @@ fn a_stall_at_the_end_of_the_wait_hides_no_first_export() {
     rig.run(1850);
     export_first(&mut rig, 2, entry);
     rig.run(15_000);
-    assert_eq!(rig.verdicts(), ["2 spans, host-2 unverified", "3 spans, host-2 unverified"]);
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified", "3 spans, host-2 unverified"]);
 }
 
 #[test]
-fn a_request_that_ended_in_time_has_a_gap_only_while_a_stall_lasts() {
+fn a_request_that_ended_in_time_has_the_gap_for_a_first_export_only_while_a_stall_lasts() {
     for (host, lasts_ms) in (1..3).flat_map(|host| [1500, 1900, 4000].map(|ms| (host, ms))) {
         let mut rig = Rig::on_defaults(8);
         rig.pair(Via::Proxy);
         rig.collect(0, 5300);
         rig.hosts[host].stalled_until_ms = rig.now_ms + lasts_ms;
         rig.run(lasts_ms + 500);
-        let at_deadline = (5300 + lasts_ms > 7000).then(|| format!("2 spans, host-{host} unverified"));
-        assert_eq!(is_only_late(&rig, host), at_deadline.is_some());
-        assert_eq!(rig.verdicts(), Vec::from_iter(at_deadline.into_iter().chain(["2 spans".into()])));
+        let at_deadline = (5300 + lasts_ms > 7000).then_some("2 spans, ? unverified");
+        assert_eq!(rig.verdicts(), Vec::from_iter(at_deadline.into_iter().chain(["2 spans"])));
     }
 }
 
 #[test]
-fn a_host_that_falls_silent_for_good_as_the_wait_ends_is_named_at_once() {
+fn a_host_that_falls_silent_for_good_as_the_wait_ends_is_named_in_the_next_revision() {
     let mut rig = Rig::on_defaults(8);
     rig.pair(Via::Proxy);
     rig.collect(0, 5300);
     rig.hosts[2].is_paused = true;
     rig.run(11_000);
-    assert_eq!(rig.verdicts(), ["2 spans, host-2 unverified"]);
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified", "2 spans, host-2 unverified"]);
 }
 
 #[test]

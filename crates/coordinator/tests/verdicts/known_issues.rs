@@ -49,16 +49,11 @@ fn known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
     let mut rig = Rig::on_defaults(8);
     rig.pair(Via::Proxy);
     rig.collect(0, 5300);
-    (0..8).for_each(|host| rig.kill(host));
-    rig.run(1900);
-    (0..8).for_each(|host| rig.start(host));
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 1900;
     rig.run(10_000);
     let verdicts = rig.verdicts();
     assert_eq!(verdicts.last().unwrap(), "2 spans");
-    assert_ne!(
-        verdicts[0], "2 spans, ? unverified",
-        "KNOWN ISSUE: a stall at the end of the wait makes the seal give it up"
-    );
+    assert_eq!(verdicts[0], "2 spans", "KNOWN ISSUE: a stall at the end of the wait makes the seal give it up");
 }
 
 #[test]

@@ -1,14 +1,15 @@
 //! A host that answers late costs a trace no second verdict and no read, and is cleared only of what it has vouched for.
 
 use backtrail_model::{Class, Doubt};
+use backtrail_wire::link::{RollAnswer, ToCoordinator};
 
 use crate::rig::{Rig, Via};
 
-/// A request on hosts 0 and 1 that has been settling for 3 s, its entry, and the trail of the entry's call.
+/// A request on hosts 0 and 1 that has been settling for 5.3 s, its entry, and the trail of the entry's call.
 fn settling() -> (Rig, u64, String) {
     let mut rig = Rig::on_defaults(8);
     let (entry, trail) = rig.pair(Via::Proxy);
-    assert_eq!(rig.collect(0, 3000), [""; 0]);
+    assert_eq!(rig.collect(0, 5300), [""; 0]);
     (rig, entry, trail)
 }
 
@@ -17,8 +18,14 @@ fn work(rig: &Rig) -> (u64, usize) {
     (rig.core.stats().verdicts, rig.prior_reads)
 }
 
-/// The host reads nothing until this long after the first trigger.
+/// The host answers something, as one of a busy fleet does all the time.
+fn hear(rig: &mut Rig, host: usize) {
+    rig.send(host, ToCoordinator::RollAnswer(RollAnswer { round: u64::MAX, ..RollAnswer::default() }));
+}
+
+/// A busy host reads nothing more until this long after the first trigger.
 fn stall_until(rig: &mut Rig, host: usize, ms: u64) {
+    hear(rig, host);
     rig.hosts[host].stalled_until_ms = 1000 + ms;
 }
 
@@ -39,9 +46,10 @@ fn hosts_that_miss_the_closing_round_are_named_at_the_deadline_and_lifted_with_n
     for late in [&[5][..], &[1], &[0, 1, 5]] {
         let (mut rig, ..) = settling();
         late.iter().for_each(|&host| stall_until(&mut rig, host, 8000));
-        rig.run(4010);
+        rig.run(1710);
         let gaps: String = late.iter().map(|host| format!(", host-{host} unverified")).collect();
         assert_eq!(rig.verdicts(), [format!("2 spans{gaps}")]);
+        assert_eq!(causes(&rig), [vec![Doubt::Late; late.len()]]);
         rig.run(2000);
         assert_eq!((rig.verdicts().pop().unwrap(), work(&rig)), ("2 spans".into(), (1, 0)), "{late:?}");
     }
@@ -53,7 +61,7 @@ fn a_late_host_whose_answers_leave_out_its_pieces_is_cleared_only_by_a_verdict()
     rig.hosts[1].is_old = true;
     rig.describe(1, |_| ());
     rig.pair(Via::Proxy);
-    rig.collect(0, 3000);
+    rig.collect(0, 5300);
     stall_until(&mut rig, 1, 8000);
     rig.run(8000);
     assert_eq!((rig.verdicts(), rig.prior_reads), (vec!["2 spans, host-1 unverified".into(), "2 spans".into()], 1));
@@ -86,10 +94,11 @@ fn a_late_host_that_sends_a_second_visit_after_the_seal_is_not_cleared() {
 #[test]
 fn a_late_host_whose_link_changes_between_the_rounds_is_not_cleared_of_a_second_visit() {
     let (mut rig, entry, trail) = settling();
+    hear(&mut rig, 1);
     rig.hosts[1].is_paused = true;
     rig.visit(1, entry, &trail);
     rig.hosts[1].is_slow_to_send = true;
-    rig.run(4100);
+    rig.run(1800);
     rig.hosts[1].is_paused = false;
     rig.describe(1, |_| ());
     rig.run(15_000);
@@ -170,7 +179,7 @@ fn an_heir_keeps_an_amended_doubt_until_its_host_answers() {
     let (mut rig, entry, trail) = settling();
     rig.hosts[5].lost_ms = Some(rig.now_ms);
     rig.kill(5);
-    rig.run(4100);
+    rig.run(1800);
     rig.replace_coordinator();
     rig.inherit(&[]);
     rig.run(2000);

@@ -80,11 +80,11 @@ fn a_trace_that_begins_after_its_wait_is_judged_once() {
 }
 
 #[test]
-fn busy_hosts_that_are_always_late_cost_no_verdict_and_no_read() {
+fn busy_hosts_that_are_always_late_cost_hardly_any_verdict_or_read() {
     let storm = play(Trouble::LateHosts);
     let stats = storm.core.stats();
     assert!(storm.doubted > storm.fired / 2, "{} of {}", storm.doubted, storm.fired);
-    assert!(stats.verdicts - storm.fired < storm.fired / 100 && stats.prior_reads == 0, "{stats:?}");
+    assert!(stats.verdicts - storm.fired + stats.prior_reads < storm.fired / 200, "{stats:?}");
 }
 
 #[test]
