@@ -69,8 +69,8 @@ pub struct Link {
     pub sources_sent: Vec<u32>,
     /// Subscriptions with records to send, by rank.
     pub turns: [VecDeque<u64>; Rank::ALL.len()],
-    /// The pins whose subscriptions are owed a piece, which waits neither for an allowance nor for room on the link.
-    pub owed: VecDeque<u64>,
+    /// The pins whose subscriptions are owed a piece, which waits neither for an allowance nor for room on the link. By rank.
+    pub owed: [VecDeque<u64>; Rank::ALL.len()],
     /// Its coordinator takes an answer for the end of every piece that is owed, as 0.8.0 does.
     pub needs_pieces_first: bool,
     /// The roll calls and pings that the next [`Agent::advance`] answers.
@@ -134,7 +134,8 @@ impl Link {
     }
 
     fn has_work(&self) -> bool {
-        !self.owed.is_empty() || !self.is_congested && self.turns.iter().any(|turns| !turns.is_empty())
+        let has_any = |queues: &[VecDeque<u64>]| queues.iter().any(|queue| !queue.is_empty());
+        has_any(&self.owed) || !self.is_congested && has_any(&self.turns)
     }
 }
 
@@ -263,7 +264,7 @@ impl Links {
             let has_crumbs = usize::from(subscription.crumbs_sent) < pin.learnt.crumbs.len();
             subscription.owed |= has_more && (has_crumbs || !subscription.told_more);
             subscription.owed |= pin.records.evicted && !subscription.told_evicted;
-            link.owed.extend(subscription.owed.then_some(hash));
+            link.owed[pin.rank as usize].extend(subscription.owed.then_some(hash));
         }
     }
 

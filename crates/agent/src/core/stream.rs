@@ -1,5 +1,7 @@
 //! Answering a coordinator: subscriptions, and pieces within their allowance.
 
+use std::collections::VecDeque;
+
 use backtrail_model::record::{Body, Record, records};
 use backtrail_model::{Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
@@ -86,20 +88,20 @@ impl Agent {
         }
     }
 
-    /// Sends a slice of what the link is due: pieces by class and in turn, and then those that it is owed. Pings and roll calls
+    /// Sends a slice of what the link is due: pieces in turn, and then those that it is owed, each by class. Pings and roll calls
     /// are answered in any case, ahead of the pieces that are left, since every trace waits for each host's answer.
     pub(super) fn serve(&mut self, link: usize) {
         let (mut work, slice) = (0, SLICE_BYTES >> self.slice_halvings);
         while work < slice
             && !self.links[link].is_congested
-            && let Some(hash) = self.links[link].turns.iter_mut().rev().find_map(|turns| turns.pop_front())
+            && let Some(hash) = take_next(&mut self.links[link].turns)
         {
             work += self.send_piece(link, hash, true);
         }
         let Link { needs_pieces_first, pings, ref roll_calls, .. } = self.links[link];
         let (mut work, must_send_all) = (0, needs_pieces_first && pings + roll_calls.len() > 0);
         while (work < slice || must_send_all)
-            && let Some(hash) = self.links[link].owed.pop_front()
+            && let Some(hash) = take_next(&mut self.links[link].owed)
         {
             work += self.send_piece(link, hash, false);
         }
@@ -201,6 +203,11 @@ impl Agent {
         self.follow_links(hash);
         work
     }
+}
+
+/// The first pin of the highest rank.
+fn take_next(by_rank: &mut [VecDeque<u64>]) -> Option<u64> {
+    by_rank.iter_mut().rev().find_map(VecDeque::pop_front)
 }
 
 fn parsed(bytes: &[u8]) -> impl Iterator<Item = Record<'_>> {

@@ -55,6 +55,17 @@ fn a_trace_that_is_queued_at_its_coordinator_hides_no_eviction() {
     assert!(is_told_by_the_answer(&mut rig));
 }
 
+#[test]
+fn no_slow_traces_piece_goes_while_an_errors_waits() {
+    let mut rig = Rig::new(16 << 20);
+    rig.record(&Vec::from_iter((1..3_000).map(|trace| span(trace, 0, 30))));
+    let class = |trace| if trace < 1_000 { Class::Slow } else { Class::Error };
+    (1..3_000).for_each(|trace| rig.agent.receive(rig.now, 0, ask(trace, trace, class(trace))));
+    rig.wait(0);
+    let classes = Vec::from_iter(rig.pieces().iter().map(|piece| class(piece.ticket.0)));
+    assert!(classes.len() == 2_999 && classes.iter().rev().is_sorted());
+}
+
 /// How many pieces were sent before the first pong, and before the first answer to a roll call.
 fn pieces_before_the_answers(rig: &Rig) -> [Option<usize>; 2] {
     let before = |is_meant: fn(&ToCoordinator) -> bool| {
