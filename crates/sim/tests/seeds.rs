@@ -113,7 +113,7 @@ fn every_answer_is_right_while_agents_are_short_of_cpu() {
 #[test]
 #[should_panic(expected = "KNOWN ISSUE")]
 fn known_issue_a_seal_is_in_time_while_agents_are_short_of_cpu() {
-    let fails = some_seed_shows(Scenario::starved, &[77, 88], is_late_seal);
+    let fails = some_seed_shows(Scenario::starved, &[47, 107], is_late_seal);
     assert!(!fails, "KNOWN ISSUE: hosts that answer late stretch the coordinator's deadline");
 }
 
