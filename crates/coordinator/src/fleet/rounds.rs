@@ -306,18 +306,17 @@ impl Rounds {
     /// A round waits for no host that is silent, or that still owes an overdue round. So a dead or slow host costs
     /// other traces one wait, and not one in every round.
     fn settle(&mut self, fleet: &Fleet, now: Instant, woken: &mut Vec<Ticket>) {
+        let overdue_until = self.first + self.log.partition_point(|it| fleet.is_overdue(it.asked_at, now)) as u64;
+        let has_tally = |&number: &u64| self.get(number).is_some_and(|round| round.tally.is_some());
+        let last_overdue = (self.tallied_from..overdue_until).rfind(has_tally);
         for number in self.unsettled_from..self.next_number() {
             let Some(round) = self.get(number).filter(|round| !round.is_settled) else { continue };
-            let recent = self.log.iter().rev().take((self.next_number() - self.tallied_from) as usize);
-            let overdue =
-                recent.filter(|round| fleet.is_overdue(round.asked_at, now)).find_map(|it| it.tally.as_deref());
+            let overdue = last_overdue.and_then(|number| self.get(number)?.tally.as_deref());
             let is_given_up = |id| {
                 overdue.is_some_and(|tally| tally.awaits(id))
                     || fleet.get(id).is_none_or(|host| fleet.holds_up_no_round(host, now))
             };
-            if fleet.is_overdue(round.asked_at, now)
-                || round.tally.as_ref().is_none_or(|tally| tally.awaited().all(is_given_up))
-            {
+            if number < overdue_until || round.tally.as_ref().is_none_or(|tally| tally.awaited().all(is_given_up)) {
                 woken.extend(&round.tickets);
                 self.get_mut(number).expect("it was just read").is_settled = true;
             }
