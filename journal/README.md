@@ -101,6 +101,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Parts decide on snapshots](parts-on-snapshots.md)
 - [What a coordinator pays for 2,000 links](link-threads.md)
 - [A giant is judged on a thread of its own](judging-a-giant-apart.md)
+- [A late host costs no verdict and no read](late-hosts.md)
 - [A trace is judged once, and then waits in a queue](judging-a-trace-once.md)
 - [A giant trace is held back by its own allowance](giant-traces.md)
 - [Trimming a flat profile](flat-profile.md)

@@ -1,0 +1,75 @@
+# A late host costs no verdict and no read
+
+## The problem
+
+A dead host was cheap, and a late one cost every trace. [At full size](where-the-time-goes.md) a few hot hosts that were short of CPU tripled the coordinators' work. There were four ways in which that happened.
+
+| A host that | Had each trace |
+| --- | --- |
+| answered one round late, and was in none of the traces | unpacked and judged again, since the set of silent hosts had changed |
+| answered while a part was making its seals | read back from the store, since no ruling could follow from an answer that had come and gone |
+| served the request, and missed the closing round | read back, since its "no" left out the pieces that it had sent. It spoilt the lift for the seal's other late hosts too. |
+| owed its piece for over a second | sealed without it, and then reopened and sealed again |
+
+[Answers that are true by themselves](answers-ahead-of-pieces.md) came first, and the third cure rests on them.
+
+## The cures
+
+1. **A settling seal is amended.** The search in its skeleton takes the two tallies, and its gaps are worded again from the search alone. That needs no facts, so the trace stays packed. A loss during the wait takes the same way.
+   A verdict is still needed where the doubt is of a host that was dialled in vain, where the trace has a stock SDK's spans, for the fleet's first stock SDK, and with declared routes.
+2. **An answer waits for the seals that were being made when it came.** The coordinator knows the time of each snapshot that is lent, and rules only on answers from before the oldest. So no seal can join a cohort after a ruling on it.
+3. **A participant is lifted on its alerts.** It must have answered the naming round before the seal, on the link that answers the closing round, with room to watch. Any claim since the seal is an exception.
+4. **No verdict is made while a silent host owes a visit** that the seal would wait for in any case. The piece wakes the trace.
+5. **The revision that ends a wait for a first export begins a watch.** Only a watched seal is in a cohort, so its late hosts used to cost a further read each time that they were late.
+6. **A wait for late answers makes no verdicts.** A trace outside a batch was judged five times a second, only to find the same hosts silent.
+
+The design that was first proposed made the seal with no gaps for silence, and stamped one list on a whole batch. That was not built. At 200 hosts a batch has three to six traces in each part, so there is nothing to share.
+A draft needs its gaps, and routes must not be learnt from a trace whose silent hosts are unknown to it.
+
+## What each gained
+
+`cargo bench --bench parts -- --hosts 200 --traces-per-s 4000 --seconds 20 --trouble late-hosts` stops five busy hosts for 3.3 s of every 3.5 s. The machine was crowded, so only the counts are exact.
+
+| For each trace | µs in the parts | Verdicts | Reopenings | Reads |
+| --- | --- | --- | --- | --- |
+| Prompt hosts | 105 to 116 | 1.00 | 0 | 0 |
+| Late hosts, with cures 1 to 3 and 5 | 244 | 1.68 | 0.68 | 0 |
+| With cure 4 too | 142 to 155 | 1.00 | 0 | 0 |
+
+Cure 4 was not in the plan, and was the largest. On real processes, with three of eleven agents stopped in the same way, cure 6 took the verdicts from 2.9 to 2.1 a trace, against 1.7 with prompt hosts.
+
+## The wrong guess: that verdicts were the cost
+
+With those cures the small case still took 1.6 times the CPU. The further verdicts explained 15 µs of 320. A profile showed two costs that depend on time, and not on traces:
+
+| Cost | Share of a coordinator: prompt; late | Cure |
+| --- | --- | --- |
+| Each snapshot cloned and dropped a pointer for every round of the last 69 s. A small fleet has 5,500 rounds. | 14%; 24% | The log is shared in chunks of 32. |
+| Every batch that waited for a late host was examined on every turn. | 1%; 13% | Each batch has a time for its next look. |
+
+The first had nothing to do with lateness. The log was simply longer in the case's second half, so a part of the 1.5 that had been measured was the order of its two halves.
+
+## One deadline
+
+With cheap lifts, a small fleet can name a late host at the deadline as a storm does. That deleted two tests for load, and the wait until 8 s of a coordinator whose hosts had lately been slow.
+
+| Tried | Result |
+| --- | --- |
+| Always name the host, and delete the seal that gives up its wait | A host that stalled for 1.9 s in an idle fleet was called `unreachable`, since it had last been heard 5 s before. When all links were reset, the seal blamed every host. |
+| Call it `late` if it was heard after the trigger, or had answered the naming round | The simulator failed in five suites: such a host may have been dead for 4 s. |
+| Ping idle hosts before each closing round | Not built. It adds work for each host. |
+| **Name it unless it was idle until it was asked** | Kept. Nothing shows what became of such a host, so the seal takes the gap for a first export, as before. A busy fleet has no idle host, so the rule asks about evidence and not about load. |
+
+**An overloaded coordinator still seals late.** When its own links are seconds behind, hundreds of hosts owe the closing round. A seal can list 64, and the search in its skeleton would need 18 kB for 2,000.
+Sealing on time would take the gap for a first export and a new kind of ruling that lifts it, which is a new stored format. The pieces of such traces are late too, so it would help only the traces that have them all.
+
+## Costs
+
+- A trace has no draft while a silent host on an open link owes it a visit, for up to 5.8 s of that silence. The manual already said so.
+- A lift waits for any giant's verdict that began before the answer.
+- A cohort takes 40 bytes for a trace, where it took 32.
+- A request that ran on is watched for 66 s from its second revision, and so for about 8 s longer.
+
+## Changed tests
+
+Two cases in `exports.rs` required the gap for a first export beside a stalled host. They now also take a gap that truly calls that host `late`. Both still fail on any other gap.
