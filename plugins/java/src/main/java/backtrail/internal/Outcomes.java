@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 
 /** Puts on a request's span what the hooks have seen of its response's end. The agent judges it. */
 public final class Outcomes {
+    private static final AttributeKey<Long> GRPC_CODE = AttributeKey.longKey("rpc.grpc.status_code");
+    private static final AttributeKey<String> RPC_CODE = AttributeKey.stringKey("rpc.response.status_code");
     private static final AttributeKey<String> ERROR_TYPE = AttributeKey.stringKey("error.type");
     private static final AttributeKey<Long> STATUS = AttributeKey.longKey("http.response.status_code");
     static final Broken ANSWERED_ERROR = new Broken("ServerError", "the server answered with an error");
@@ -265,8 +267,7 @@ public final class Outcomes {
     }
 
     private static boolean isCancelledRpc(Attributes attributes) {
-        return Objects.equals(attributes.get(AttributeKey.longKey("rpc.grpc.status_code")), 1L)
-                || "CANCELLED".equals(attributes.get(AttributeKey.stringKey("rpc.response.status_code")));
+        return Objects.equals(attributes.get(GRPC_CODE), 1L) || "CANCELLED".equals(attributes.get(RPC_CODE));
     }
 
     /** Adds any failure that the span does not show. The SDK lets nothing replace the status OK. */
