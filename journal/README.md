@@ -155,6 +155,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [The SDK writes templates' values](values-from-the-sdk.md)
 - [Span IDs that never collide: not achieved](unique-span-ids.md)
 - [Measuring 3% of a p99](latency-overhead.md)
+- [Promise 5 in five languages](promise-5-in-five-languages.md)
 - [Node records through the Rust SDK](native-node.md)
 - [Python records through the Rust SDK](native-python.md)
 - [Plug-ins for Java and Go](java-and-go-plugins.md)

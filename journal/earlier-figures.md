@@ -59,6 +59,40 @@ So the promise is shown for visits of 2.2 ms, in the hardest case. For visits of
 
 Version 0.4.0 adds 0.79 of the CPU that 0.3.0 added to a visit: 14.3 µs (14.2–16.7) against 18.2 (14.8–22.4), in three alternating runs of `--scenarios quiet --rounds 4`.
 
+### The plug-ins
+
+These came from the benchmarks before [they were joined](promise-5-in-five-languages.md).
+
+A request makes one call. In Python and Node it has three or four spans, and two more under FastAPI, and requests come back to back. In Java, and for Go's p99, it has two spans, at half load.
+The figures are µs of CPU that tracing adds, as the range of up to three runs on an otherwise idle machine. Rows with a star are from a busy one. Go's CPU is of 0.8.0, with 3.3 spans and requests 2 ms apart. All else in both tables is of 0.6.0, and 0.7.0's plug-ins [took more CPU](checking-0.7.0.md#the-third-pass). [Some settings](../docs/opentelemetry.md#what-costs-more) cost more.
+
+| | Stock SDK and exporter | Plug-in | The plug-in's agent, back to back |
+| --- | --- | --- | --- |
+| A Python span of ten attributes* | 82 | 2.3 | |
+| Flask with `requests` | 904–917 | 190–207 | 10* |
+| FastAPI with httpx | 1,366–1,428 | 313–394 | 10–17 |
+| A Node span of ten attributes* | 8.5–11.2 | 3.3–3.9 | |
+| Express with `http`* | 202 | 140 | 8 |
+| The same, with Express's own span* | 276 | 191 | 6 |
+| Express with `fetch`* | 252 | 160 | 7 |
+| Go, with `Handler` and `Transport`* | | 97–122 | |
+| Go, with otelhttp* | 129–160 | 155–196 | |
+| Spring Boot under the Java agent | 86–152 | 173–259 | 7 |
+| Java, with an SDK built by hand | 22–48 | 72–78 | 6 |
+
+The agent's figure includes its idle cost of 0.3% of a core, so at 250 requests a second it is 17 to 20 µs.
+
+Promise 5 is not shown for any plug-in: every run's 95% interval ended above 3%. These are the runs' median changes in the p99, at half load:
+
+| Handler | Control | Stock SDK | Plug-in |
+| --- | --- | --- | --- |
+| Flask, 20 ms | +0.8 to +1.2% | +4.6 to +11.1% | +1.4 to +5.5% |
+| FastAPI, 20 ms | −2.1 to +1.2% | +9.8 to +11.9% | +0.2 to +2.9% |
+| Express, 20 ms, one run | +0.5% | +4.5% | +2.1% |
+| Go, 10 ms | −1.6 to +1.6% | | +1.2 to +4.3% |
+| Go, 2 ms | −1.8 to +5.1% | +0.7 to +8.2% | +5.0 to +6.9% |
+| Spring Boot, 2 ms | −3.1 to +2.8% | +4.2 to +14.2% | +8.1 to +13.2% |
+
 ## The agent
 
 On a busy shared machine with AMD EPYC cores. The first three rows are three runs of each version side by side, and the last two are five alternating rounds.
