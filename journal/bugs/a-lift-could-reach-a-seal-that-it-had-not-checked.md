@@ -11,3 +11,8 @@ If other seals of that cohort had been noted earlier, the ruling that lifted the
 
 **Tests.** `a_silent_host_that_answers_while_the_seal_is_made_loses_its_gap`, which now allows no read, and `a_silent_host_that_claims_a_trace_while_its_seal_is_made_keeps_its_gap`.
 The scripted store holds one trace, so neither shows the old wrong answer itself.
+
+## What the fix broke
+
+A reviewer showed a false `complete` with a turn of over 10 s. The round's tally expired during that turn, so a host that came back was sent the round without its fingerprints, and its empty answer lifted the gap.
+The deleted read had covered that case. A tally is now kept while any job that may seal on it is lent, and a seal on a round of over 10 s is not lifted: `a_host_that_returns_at_the_end_of_a_very_long_turn_is_not_cleared_of_its_visit`.

@@ -120,13 +120,13 @@ impl Coordinator {
         fleet.date_founding(*now);
         self.entries.tick(fleet, *now);
         self.newcomers.review(fleet, *now);
-        rounds.trim(fleet, *now);
+        let lent_since = self.lent_at.iter().copied().min().unwrap_or(NEVER);
+        rounds.trim(fleet, lent_since, *now);
         self.inherited.tick(fleet, &mut rounds.rulings, settings.cluster_key, *now);
         self.report.settled_goodbyes.append(&mut self.inherited.settled_goodbyes);
         self.latecomers.tick(fleet, &mut rounds.rulings, settings.cluster_key, (*store_clock, *store_step), *now);
         // A latecomer's gap must be in the store before any other host's is lifted.
         rounds.rulings.holds_lifts = !self.newcomers.is_empty() || self.latecomers.is_asking();
-        let lent_since = self.lent_at.iter().copied().min().unwrap_or(NEVER);
         if let Some(mut decree) = rounds.rule(fleet, lent_since, *store_clock, *now) {
             let Decree { since_unix_us, rulings, .. } = Arc::make_mut(&mut decree);
             *since_unix_us = store_step.least_reading_us(*since_unix_us);

@@ -326,14 +326,14 @@ impl Rounds {
         }
     }
 
-    /// Drops what no trace and no host can need any more.
-    pub(crate) fn trim(&mut self, fleet: &mut Fleet, now: Instant) {
+    /// Drops what no trace and no host can need any more. No job that has yet to end began before `lent_since`.
+    pub(crate) fn trim(&mut self, fleet: &mut Fleet, lent_since: Instant, now: Instant) {
         // A settling trace needs the tally of the round that named it, though its closing round is late. With a slow
         // commit this stays under the half minute after which hosts give up late work that no revision claims.
         let kept_for = if fleet.is_storm() { DELIVERY * 3 / 2 } else { DELIVERY };
         while let Some(round) = self.get_mut(self.tallied_from)
             && round.is_settled
-            && now - round.asked_at > kept_for.max(2 * (fleet.overdue_at(now) - now))
+            && now.min(lent_since) - round.asked_at > kept_for.max(2 * (fleet.overdue_at(now) - now))
         {
             (round.tally, round.tickets, round.named_in) = Default::default();
             self.tallied_from += 1;

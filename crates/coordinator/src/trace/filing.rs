@@ -8,9 +8,10 @@ use super::collection::Collection;
 use super::rolls::Rolls;
 use super::seal::Sealed;
 use super::{Common, Effect, Shared};
+use crate::fleet::Round;
 use crate::ids::HostIndex;
 use crate::rulings::{Member, Silent};
-use crate::time::{Instant, LONG_AGO};
+use crate::time::{DELIVERY, Instant, LONG_AGO};
 
 /// Gives a stored search the changes that rulings have made since.
 pub(super) fn heed(search: &mut Search, ruled: &[Change]) {
@@ -92,7 +93,9 @@ impl Filer<'_> {
     /// The seal's silent hosts, if a "no" from each would end its gap and change no other. With them comes [`Member::asked`].
     fn liftable(&self, batch: u64, since: Since, gaps: &[Gap], common: &Common) -> Option<(Box<[HostId]>, u64)> {
         let mut hosts: Box<[HostId]> = gaps.iter().filter_map(Gap::silent_bystander).collect();
-        let round = common.rounds.get(batch).filter(|round| round.may_be_sealed_on(common.now));
+        // The tally of so young a round is kept until this seal has been noted, and so is every answer to it.
+        let is_kept = |round: &&Round| round.may_be_sealed_on(common.now) && common.now - round.asked_at <= DELIVERY;
+        let round = common.rounds.get(batch).filter(is_kept);
         let tally = round.filter(|_| (1..=MOST_LISTED).contains(&hosts.len()))?.tally.as_deref()?;
         let is_independent = |gap: &Gap| match gap.cause {
             Some(Doubt::NoCounts) => common.settings.routes.is_empty(),

@@ -190,3 +190,22 @@ fn a_silent_host_that_claims_a_trace_while_its_seal_is_made_keeps_its_gap() {
     lender.run(4000);
     assert_eq!(lender.rig.verdicts(), ["2 spans, host-5 unverified", "3 spans"]);
 }
+
+/// The host is sent the closing round without its fingerprints, since the tally has expired and no cohort waits yet.
+#[test]
+fn a_host_that_returns_at_the_end_of_a_very_long_turn_is_not_cleared_of_its_visit() {
+    let mut lender = Lender::while_sealing(|| {
+        let mut rig = Rig::on_defaults(8);
+        let (entry, trail) = rig.pair(Via::Proxy);
+        rig.visit(5, entry, &trail);
+        let mut lender = Lender::fire(rig, Settings::default());
+        lender.rig.kill(5);
+        lender
+    });
+    (0..2200).for_each(|_| lender.tick());
+    lender.rig.hosts[5].delay_ms = 100;
+    lender.rig.start(5);
+    (0..10).for_each(|_| lender.tick());
+    lender.run(2000);
+    assert!(!lender.rig.verdicts().contains(&"2 spans".into()), "{:?}", lender.rig.verdicts());
+}
