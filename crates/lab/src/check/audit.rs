@@ -71,6 +71,8 @@ pub struct Audited {
     /// The fate of every request that can have been stored is known.
     pub is_whole: bool,
     pub later_revisions: u64,
+    /// The traces that ran on no harmed host, and whose latest revision doubts a host for lost records.
+    pub doubted_bystanders: u64,
     pub doubts: BTreeMap<String, u64>,
     pub spans_checked: u64,
     pub compared_on_every_store: u64,
@@ -88,6 +90,7 @@ impl Audited {
         self.outcomes.extend(other.outcomes);
         self.unflagged_stored += other.unflagged_stored;
         self.later_revisions += other.later_revisions;
+        self.doubted_bystanders += other.doubted_bystanders;
         other.doubts.into_iter().for_each(|(doubt, count)| *self.doubts.entry(doubt).or_default() += count);
         self.spans_checked += other.spans_checked;
         self.compared_on_every_store += other.compared_on_every_store;
@@ -241,6 +244,8 @@ impl Audit {
                 1;
         }
         audited.later_revisions += u64::from(latest.head.revision > 1);
+        let doubts_records = latest.head.gaps.iter().any(|gap| gap.cause.as_deref() == Some("evicted"));
+        audited.doubted_bystanders += u64::from(doubts_records && !case.is_harmed());
         audited.spans_checked += latest.tally.visits.iter().map(|visit| u64::from(visit.spans)).sum::<u64>();
         let whole = revisions.iter().find(|one| case.is_whole(one)).map(|one| &one.head);
         if let Some(doubt) = whole.and_then(|head| head.doubt.clone()) {

@@ -175,6 +175,10 @@ impl Evidence<'_> {
             Expect::DraftsAcknowledgeNothing => {
                 self.audit.watched.shown.iter().find(|shown| shown.is_misleading()).map(|shown| format!("{shown:?}"))
             }
+            Expect::NoBystanderDoubted => {
+                let doubted = self.audited.doubted_bystanders;
+                unless(doubted == 0, format!("{doubted} end with a doubt"))
+            }
             Expect::LoadOnTime => {
                 unless(report.load.lag_max_ms <= 2000, format!("{} ms behind", report.load.lag_max_ms))
             }

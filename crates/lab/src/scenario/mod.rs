@@ -126,6 +126,8 @@ pub enum Expect {
     /// Some first revision has a gap with one of these reasons, which shows that the fault struck.
     Gap(&'static [&'static str]),
     LaterRevisions,
+    /// No trace that ran only on unharmed hosts ends with a doubt for lost records.
+    NoBystanderDoubted,
     /// Some traces are refused, and a lookup says why.
     Refusals,
     /// Nothing of the stream is refused.

@@ -193,16 +193,17 @@ pub const SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "ring-full",
-        about: "An agent stalls until its ring is full, and callers that dialled it time out",
+        about: "In a storm an agent stalls until its ring is full, and callers that dialled it time out",
         streams: |size| {
             let callee = Visit { work_us: 50_000, timeout_us: Some(10_000), ..visit(size.victims[0], 0) };
             // Large spans fill the ring quickly, even though templates leave only a fifth of their bytes. Small ones then
             // fill the end of each of its chunks.
             let [large, small] = [filler(size, 0.31, 512.0, 10_000), filler(size, 0.38, 6.0, 200)];
-            vec![aimed(size, (0.2, 0.6), vec![entry(0.3 * size.seconds), callee]), large, small]
+            let callers = aimed(size, (0.2, 0.6), vec![entry(0.3 * size.seconds), callee]);
+            [callers, large, small].into_iter().chain(size.usual()).collect()
         },
         steps: &[Step(0.3, Pause, Agents), Step(0.55, Resume, Agents)],
-        expects: &[Gap(&["evicted"])],
+        expects: &[Gap(&["evicted"]), NoBystanderDoubted],
         ..AIMED
     },
     Scenario {
