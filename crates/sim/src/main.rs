@@ -72,6 +72,9 @@ struct Kind {
     /// Gives each seed late messages while links and coordinators fail.
     #[arg(long)]
     watching: bool,
+    /// The same, and rings fill up again and again.
+    #[arg(long)]
+    overflowing: bool,
     /// Gives each seed a storm and one slow host, coordinator or store.
     #[arg(long)]
     slow: bool,
@@ -94,6 +97,7 @@ impl Kind {
             Self { stalling: true, .. } => Scenario::stalling(seed),
             Self { churning: true, .. } => Scenario::churning(seed),
             Self { watching: true, .. } => Scenario::watching(seed),
+            Self { overflowing: true, .. } => Scenario::overflowing(seed),
             Self { slow: true, .. } => Scenario::slow(seed),
             Self { starved: true, .. } => Scenario::starved(seed),
             _ => Scenario::of_seed(seed),

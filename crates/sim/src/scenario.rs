@@ -227,6 +227,22 @@ impl Scenario {
         scenario
     }
 
+    /// The [watching](Self::watching) scenario, in which rings also fill up again and again.
+    pub fn overflowing(seed: u64) -> Self {
+        let (mut scenario, rng) = (Self::watching(seed), &mut SmallRng::seed_from_u64(seed));
+        scenario.all_calls_direct = rng.random_bool(0.3);
+        for _ in 0..rng.random_range(2..8) {
+            scenario.faults.push(Fault {
+                at: START + rng.random_range(0..scenario.workload.period),
+                lasts: rng.random_range(MS..15 * SECOND),
+                kind: FaultKind::FillRing,
+                host: rng.random_range(0..scenario.hosts),
+                coordinator: 0,
+            });
+        }
+        scenario
+    }
+
     /// The seed's scenario in a fleet that never stands still: most hosts join, leave or are reset, one after another, while
     /// earlier traces are watched. Sometimes the coordinators are restarted in turn too.
     pub fn churning(seed: u64) -> Self {

@@ -91,6 +91,11 @@ fn every_promise_holds_while_watches_outlast_links_and_coordinators() {
 }
 
 #[test]
+fn every_promise_holds_while_rings_drop_late_work() {
+    holds((0..WATCHING_SEEDS).into_par_iter(), Scenario::overflowing, "--overflowing");
+}
+
+#[test]
 fn every_promise_holds_with_a_slow_node() {
     holds((0..SLOW_SEEDS).into_par_iter().chain([45600478, 50000143]), Scenario::slow, "--slow");
 }

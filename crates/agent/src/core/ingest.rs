@@ -365,7 +365,7 @@ impl Agent {
         for &trace in traces {
             let Run { hash, .. } = self.start_run(trace, None);
             // An older entry would be passed over by a look, and be forgotten too soon.
-            self.pool.evicted.extend(&mut self.pool.memory, [hash], self.now.ms);
+            self.pool.evicted.add_undated(&mut self.pool.memory, hash, self.now.ms);
             self.note_lost_record(hash);
         }
     }

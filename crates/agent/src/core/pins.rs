@@ -353,14 +353,16 @@ impl Agent {
         let (mut pin, pool) = (Box::new(Pin::new(trace)), &mut self.pool);
         pin.records.parts.extend(pool.log.extents(hash).map(|extent| Part { extent: Some(extent), carried: 0 }));
         pin.records.parts.reverse();
-        let (evicted_ms, forgotten_ms) =
-            (pool.evicted.earliest_ms(&pool.memory, hash), pool.evicted.forgotten_ms(&pool.memory));
+        let (has_evicted, forgotten_ms) =
+            (pool.evicted.contains(&pool.memory, hash), pool.evicted.forgotten_ms(&pool.memory));
         let mut times = pin.records.parts.iter().filter_map(|part| Some(pool.log.extent_ms(part.extent?)));
         pin.records.may_lack_ends =
-            evicted_ms.is_some() || forgotten_ms.is_some_and(|forgotten_ms| times.any(|ms| ms <= forgotten_ms));
-        pin.records.evicted_as_stored = is_stored && evicted_ms.is_some();
-        if let Some(earliest_ms) = evicted_ms.filter(|_| !is_stored) {
-            pin.records.evicted = true;
+            has_evicted || forgotten_ms.is_some_and(|forgotten_ms| times.any(|ms| ms <= forgotten_ms));
+        pin.records.evicted_as_stored = is_stored && has_evicted;
+        pin.records.evicted = !is_stored && has_evicted;
+        if pin.records.evicted
+            && let Some(earliest_ms) = pool.evicted.earliest_ms(&pool.memory, hash)
+        {
             pin.raise_age(self.now.ms.saturating_sub(earliest_ms.max(pool.created_ms)), self.now.ms);
         }
         (pin.records.version, pin.revisions.unstored) = (pin.records.parts.len() as u64, !pin.records.parts.is_empty());

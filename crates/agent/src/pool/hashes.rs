@@ -4,6 +4,7 @@
 //! control words:  head    tail    forgotten time    the latest time in each segment
 //! ```
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use backtrail_model::Fingerprint;
@@ -27,6 +28,8 @@ pub struct Hashes<const WIDTH: usize = 8> {
     control: usize,
     entries: Entries<WIDTH>,
     chains: Chains,
+    /// The entries that tell nothing of their trace's age, in order. A restart forgets which they are.
+    undated: VecDeque<Range<u64>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,7 +59,7 @@ impl<const WIDTH: usize> Entries<WIDTH> {
 impl<const WIDTH: usize> Hashes<WIDTH> {
     pub fn new(control: usize, region: Region) -> Self {
         let entries = Entries { at: region.at, capacity: (region.len / WIDTH) as u64 / SEGMENTS * SEGMENTS };
-        Self { control, entries, chains: Chains::starting_at(0, entries.capacity as usize) }
+        Self { control, entries, chains: Chains::starting_at(0, entries.capacity as usize), undated: VecDeque::new() }
     }
 
     pub fn recover(&mut self, memory: &Memory) -> Result<(), Unusable> {
@@ -163,6 +166,20 @@ impl<const WIDTH: usize> Hashes<WIDTH> {
         }
     }
 
+    /// Adds a hash that [`Self::earliest_ms`] passes over. Its segment's bound could be long before its trace began.
+    pub fn add_undated(&mut self, memory: &mut Memory, hash: u64, time_ms: u64) {
+        let number = self.chains.end();
+        self.extend(memory, [hash], time_ms);
+        let first = self.undated.pop_back_if(|last| last.end == number).map_or(number, |last| last.start);
+        self.undated.push_back(first..number + 1);
+        while self.undated.pop_front_if(|oldest| oldest.end <= self.chains.first()).is_some() {}
+    }
+
+    fn is_undated(&self, number: u64) -> bool {
+        let run = self.undated.get(self.undated.partition_point(|run| run.end <= number));
+        run.is_some_and(|run| run.contains(&number))
+    }
+
     fn forget_segment(&mut self, memory: &mut Memory) {
         let first = self.chains.first();
         let tail = (first + 1).next_multiple_of(self.entries.per_segment()).min(self.chains.end());
@@ -197,9 +214,9 @@ impl<const WIDTH: usize> Hashes<WIDTH> {
         recent.map(|number| self.get(memory, number)).filter(move |&hash| fingerprint(hash) == wanted)
     }
 
-    /// If the hash is here, a time no later than that of its oldest entry. It is zero where nothing is older.
+    /// If the hash has dated entries, a time no later than that of the oldest. It is zero where nothing is older.
     pub fn earliest_ms(&self, memory: &Memory, hash: u64) -> Option<u64> {
-        let is_match = |&number: &u64| self.entries.get(memory, number) == hash;
+        let is_match = |&number: &u64| self.entries.get(memory, number) == hash && !self.is_undated(number);
         let oldest = self.chains.candidates(fingerprint(hash)).filter(is_match).last()?;
         let before = oldest.checked_sub(self.entries.per_segment()).filter(|&before| before >= self.chains.first());
         Some(memory.load(before.map_or(self.control + FORGOTTEN, |before| self.time_at(before))))

@@ -49,7 +49,7 @@ impl Applications {
         self.agenda.add(export, Event::Export { visit: number, record });
     }
 
-    /// A ring counts what it drops, and names it except in every third second. An exporter does not.
+    /// A ring counts what it drops, and names it for two thirds of the time. An exporter does not.
     pub(super) fn hand_over(&mut self, number: usize, record: &[u8], now: Time, truth: &mut Truth) {
         let Visit { host, trace, exported, .. } = self.visits[number];
         let staging = &mut self.hosts[host].staging;
@@ -57,8 +57,9 @@ impl Applications {
         let ring = staging.live().expect("a live process has a ring");
         if is_lost {
             ring.dropped_records += u64::from(!exported);
-            ring.dropped_traces
-                .extend((!exported && !(now / SECOND).is_multiple_of(3)).then_some(truth.traces[trace].id));
+            ring.dropped_traces.extend(
+                (!exported && !(now / (30 * SECOND) + host as u64).is_multiple_of(3)).then_some(truth.traces[trace].id),
+            );
             self.lose_record(number, now, truth);
         } else {
             ring.records.extend_from_slice(record);

@@ -29,7 +29,7 @@ impl Case<'_> {
         Ok(())
     }
 
-    /// If some revision's watch covers a visit that a pool was then lost with, the last revision has it or a gap for its host.
+    /// If some revision's watch covers a visit that a ring then dropped or a pool was lost with, the last revision has it or a gap for its host.
     pub fn check_late_losses(&self, now: Time, is_up: impl Fn(usize) -> bool) -> Finding {
         let (first, watched_until) = (&self.revisions[0], self.revision().watched_until);
         let is_untold = |visit: &Visit| {
@@ -37,12 +37,13 @@ impl Case<'_> {
             (first.as_of..watched_until.saturating_sub(SECOND)).contains(&visit.begun)
                 && history.joined.is_some_and(|joined| joined + ROSTER_LAG < visit.begun)
                 && (is_up(visit.host) || history.left.is_some() && !visit.exported)
-                && history.lost_pool(visit.begun, now)
+                && (history.lost_pool(visit.begun, now)
+                    || !visit.exported && visit.dropped < watched_until.saturating_sub(SECOND))
                 && !self.has_every_span(visit)
                 && self.gaps_on(visit.host).next().is_none()
         };
         let Some(place) = self.trace.visits.iter().position(is_untold) else { return Ok(()) };
-        self.violation(Check::LateWorkLost, format!("no gap tells of visit {place}, which was lost with its pool"))
+        self.violation(Check::LateWorkLost, format!("no gap tells of visit {place}, which was lost"))
     }
 
     fn is_accounted_for(&self, visit: &Visit, now: Time) -> bool {

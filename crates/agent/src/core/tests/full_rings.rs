@@ -36,6 +36,17 @@ fn a_named_drop_is_a_hit_for_its_own_trace_and_no_loss_for_the_others() {
 }
 
 #[test]
+fn a_dropped_trace_does_not_seem_as_old_as_the_pool() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.wait(HORIZON_MS);
+    rig.record(&[span(1, 0, 50)]);
+    drop_records(&mut rig, &[1]);
+    rig.ask(0, 1, Class::Error);
+    let piece = rig.pieces().remove(0);
+    assert!(piece.evicted && piece.began_at_ms > Some(HORIZON_MS / 2), "{piece:?}");
+}
+
+#[test]
 fn dropped_late_work_of_a_watched_trace_alerts_and_is_offered_as_lost() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.call_roll(0, &[1, 2]);
