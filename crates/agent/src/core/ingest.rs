@@ -55,11 +55,12 @@ impl Agent {
         self.keep_translation(batch.feed, numbers);
         if dropped > 0 || batch.corrupt {
             self.totals.dropped_records = self.totals.dropped_records.saturating_add(dropped.max(1));
-            match batch.dropped_traces.filter(|_| !malformed && !batch.corrupt) {
+            let named = batch.dropped_traces.filter(|_| !malformed && !batch.corrupt);
+            match named {
                 Some(traces) => self.note_dropped(traces),
                 None => self.note_unnamed_loss(),
             }
-            self.visits.doubt_process(process, now.ms);
+            self.visits.doubt_process(process, named, now.ms);
             self.visits.counts.allow_for_loss(process, (!batch.corrupt).then_some(dropped));
         }
         for fired @ Fired { trace, class, unix_us, cause } in batch.triggers {
@@ -374,6 +375,11 @@ impl Agent {
         self.pins.mark_evicted(hash);
         self.note_late_loss(hash);
         self.doubt_ending(hash);
+    }
+
+    /// When a record was last lost whose trace is unknown, or may have been forgotten since.
+    pub(super) fn untraceable_loss_ms(&self) -> Option<u64> {
+        self.unnamed_loss_ms.max(self.totals.loss_ms.min(self.pool.evicted.forgotten_ms(&self.pool.memory)))
     }
 
     /// A record is lost that may be of any trace, so coordinators must doubt this host for all of them.

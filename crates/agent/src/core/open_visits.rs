@@ -56,9 +56,9 @@ struct Survey {
 }
 
 /// The visit of a Begin that is read from the pool.
-fn begun_by(header: &Header, came_ms: u64, sources: &Sources, totals: &Totals) -> Visit {
+fn begun_by(header: &Header, came_ms: u64, sources: &Sources, totals: &Totals, loss_ms: Option<u64>) -> Visit {
     let process = sources.named(header.source, came_ms).and_then(|held| held.process);
-    let doubted_ms = totals.loss_ms.filter(|&loss_ms| loss_ms >= came_ms);
+    let doubted_ms = loss_ms.filter(|&loss_ms| loss_ms >= came_ms);
     let mut visit = Visit { doubted_ms, ..Visit::running(header, process, came_ms) };
     visit.mark_rewound(totals.rewound_ms);
     visit
@@ -186,7 +186,7 @@ impl Agent {
             is_listed(&visit) || !may_have_forgotten_end && !pool.evicted.contains(&pool.memory, key.hash(trace))
         });
         chosen.sort_unstable_by_key(|&(trace, visit)| (trace, visit.id));
-        let lost_ms = self.totals.loss_ms.unwrap_or(0).max(self.pool.created_ms);
+        let lost_ms = self.untraceable_loss_ms().unwrap_or(0).max(self.pool.created_ms);
         for (trace, visit, survey) in self.survey(&chosen) {
             if survey.age_ms.is_none() && !survey.has_end {
                 // Its End may have been lost since the span, or just before it.
@@ -203,6 +203,7 @@ impl Agent {
 
     /// Tracks the open visits of a pinned trace that found the table full, so that the pin stays for their ends.
     pub(super) fn adopt_untracked(&mut self, trace: TraceId, hash: u64) {
+        let loss_ms = self.untraceable_loss_ms();
         let Some(pin) = self.pins.get(hash).filter(|pin| pin.trace == trace) else { return };
         let (pool, mut begun, mut ended) = (&mut self.pool, Vec::new(), BTreeSet::new());
         for extent in pin.records.parts.iter().filter_map(|part| part.extent) {
@@ -212,7 +213,7 @@ impl Agent {
             let came_ms = pool.log.extent_ms(extent);
             for (Record { header, body }, _) in pool.log.read(&pool.memory, extent, trace).inspect(step) {
                 match body {
-                    Body::Begin { .. } => begun.push(begun_by(&header, came_ms, &self.sources, &self.totals)),
+                    Body::Begin { .. } => begun.push(begun_by(&header, came_ms, &self.sources, &self.totals, loss_ms)),
                     Body::End { .. } => drop(ended.insert(header.visit)),
                     _ => {}
                 }
@@ -256,10 +257,11 @@ impl Agent {
 
     /// The chosen visits that have been open since `since_ms` or later, and for which the table does not fire.
     fn find_untracked(&mut self, since_ms: u64, is_chosen: impl Fn(&Visit) -> bool) -> Vec<(TraceId, Visit, Survey)> {
+        let loss_ms = self.untraceable_loss_ms();
         let (pool, mut open) = (&mut self.pool, BTreeMap::new());
         pool.log.scan(&pool.memory, since_ms..=u64::MAX, |Record { header, body }, came_ms| match body {
             Body::Begin { .. } => {
-                let visit = begun_by(&header, came_ms, &self.sources, &self.totals);
+                let visit = begun_by(&header, came_ms, &self.sources, &self.totals, loss_ms);
                 if is_chosen(&visit) && !self.visits.is_armed(header.trace, header.visit) {
                     open.insert((header.trace, header.visit), visit);
                 }

@@ -313,10 +313,16 @@ impl Visits {
         }
     }
 
-    pub fn doubt_process(&mut self, process: Option<u64>, now_ms: u64) {
-        self.doubt(now_ms, |visit| visit.process == process);
-        let waiting = self.unbegun.waiting.values_mut().filter(|visit| visit.process == process);
-        waiting.for_each(|visit| visit.doubted_ms = Some(now_ms));
+    /// The same for the process's visits of the `dropped` traces, or for all of them if those are unknown.
+    pub fn doubt_process(&mut self, process: Option<u64>, dropped: Option<&[TraceId]>, now_ms: u64) {
+        let dropped = dropped.map(BTreeSet::from_iter);
+        let is_chosen =
+            |trace, visit: &Visit| visit.process == process && dropped.as_ref().is_none_or(|all| all.contains(&trace));
+        for (_, visit) in self.iter_mut().filter(|(trace, visit)| is_chosen(*trace, visit)) {
+            visit.doubted_ms.get_or_insert(now_ms);
+        }
+        let waiting = self.unbegun.waiting.iter_mut().filter(|((trace, _), visit)| is_chosen(*trace, visit));
+        waiting.for_each(|(_, visit)| visit.doubted_ms = Some(now_ms));
     }
 
     /// Takes a process's own word on its `open` visits, in the place of any Begin, End or stream's marker that was lost.

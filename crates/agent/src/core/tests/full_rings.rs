@@ -36,6 +36,18 @@ fn a_named_drop_is_a_hit_for_its_own_trace_and_no_loss_for_the_others() {
 }
 
 #[test]
+fn a_death_after_a_named_drop_is_a_crash_of_the_other_traces_visits() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[begin(1, 1, ENTRY), begin(2, 1, ENTRY)]);
+    drop_records(&mut rig, &[2]);
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    let has_crashed = |rig: &mut Rig, trace| {
+        records(&rig.pull(0, trace).0).flatten().any(|(record, _)| record.header.flags & flag::CRASHED != 0)
+    };
+    assert_eq!([1, 2].map(|trace| has_crashed(&mut rig, trace)), [true, false]);
+}
+
+#[test]
 fn a_dropped_trace_does_not_seem_as_old_as_the_pool() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.wait(HORIZON_MS);
