@@ -41,10 +41,8 @@ fn a_death_after_a_named_drop_is_a_crash_of_the_other_traces_visits() {
     rig.record(&[begin(1, 1, ENTRY), begin(2, 1, ENTRY)]);
     drop_records(&mut rig, &[2]);
     rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
-    let has_crashed = |rig: &mut Rig, trace| {
-        records(&rig.pull(0, trace).0).flatten().any(|(record, _)| record.header.flags & flag::CRASHED != 0)
-    };
-    assert_eq!([1, 2].map(|trace| has_crashed(&mut rig, trace)), [true, false]);
+    let crashed = [begin(1, 1, ENTRY), record(1, 1, flag::CRASHED, Body::End { records: 0 })].concat();
+    assert_eq!([rig.pull(0, 1), rig.pull(0, 2)], [(crashed, false), (begin(2, 1, ENTRY), true)]);
 }
 
 #[test]
