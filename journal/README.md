@@ -58,6 +58,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Pack format 3: foreseen heads and numbered words](foreseen-heads.md)
 - [Notes for every trace](notes-for-every-trace.md)
 - [Deleting notes](deleting-notes.md)
+- [A full ring names what it drops](naming-drops.md)
 
 ## Overload and failover
 

@@ -29,6 +29,8 @@ For any other trace it takes the lack of a note for a "no". An agent that only i
 
 The tests are `a_coordinator_that_asks_for_notes_is_made_to_doubt_the_host` and `a_trace_that_a_coordinator_of_0_8_0_watched_by_notes_is_sent_to_every_host`.
 
+Half of the simulator's seeds ran with notes. Without them, `--slow` seed 15 showed the needless gap for a first export (G2), as it does on f6b8e1ed with `--notes false`.
+
 ## What stays
 
 A trace's slot is still 14 bits of its keyed hash, which only notes needed. Fingerprints are cut from that hash, so changing it would break a rolling upgrade.

@@ -103,6 +103,16 @@ fn a_drop_that_cannot_be_named_concerns_every_trace_and_the_next_is_named_again(
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE")]
+fn known_issue_a_dropped_span_with_links_leaves_unrelated_traces_out_of_doubt() {
+    let folder = tempdir().unwrap();
+    let (writer, mut rings) = pair(folder.path());
+    fill(&writer);
+    assert!(!writer.append(&Lane::default(), &span(2, flag::LINKS), 1));
+    assert!(drain(&mut rings).is_some(), "KNOWN ISSUE: the ring does not name the traces that the span links to");
+}
+
+#[test]
 fn a_drop_that_a_writer_of_0_8_0_has_counted_concerns_every_trace() {
     /// The header's count of dropped records, which is all that such a writer changes.
     const COUNT_AT: u64 = 384 + 3 * 8;
