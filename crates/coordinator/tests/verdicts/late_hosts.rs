@@ -1,5 +1,6 @@
 //! A host that answers late costs a trace no second verdict and no read, and is cleared only of what it has vouched for.
 
+use backtrail_coordinator::Settings;
 use backtrail_model::{Class, Doubt};
 use backtrail_wire::link::{RollAnswer, ToCoordinator};
 
@@ -204,4 +205,60 @@ fn a_request_that_runs_on_is_read_back_once_though_a_host_is_late_for_that() {
     rig.run(10_000);
     let expected = ["1 spans, ? unverified", "1 spans, host-5 unverified", "1 spans"];
     assert_eq!((rig.verdicts(), rig.prior_reads), (expected.map(String::from).to_vec(), 1));
+}
+
+#[test]
+fn a_host_whose_first_pool_is_younger_than_the_request_is_not_cleared_by_an_answer_after_the_seal() {
+    let mut rig = Rig::on_defaults(8);
+    rig.run(70_000);
+    rig.pair(Via::Proxy);
+    rig.run(300);
+    rig.hosts.push(Default::default());
+    rig.hosts[8].info = backtrail_model::HostInfo { name: "host-8".into(), ..rig.hosts[5].info.clone() };
+    (rig.hosts[8].pool_born_ms, rig.hosts[8].stalled_until_ms) = (rig.now_ms, rig.now_ms + 9000);
+    rig.start(8);
+    rig.collect(0, 15_000);
+    assert_eq!(causes(&rig).pop(), Some(vec![Doubt::Joined]));
+    assert!(causes(&rig).iter().all(|causes| !causes.is_empty()), "{:?}", causes(&rig));
+}
+
+/// The closing round waits for room on the link, so it is sent with no fingerprint. No alert tells of the second visit.
+#[test]
+fn a_piece_that_comes_between_the_seal_and_its_hosts_first_answer_keeps_the_gap() {
+    let mut rig = Rig::on_defaults(8);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.hosts[1].holds_back_roll_calls = Some(Vec::new());
+    rig.collect(0, 100);
+    for other in 1..=300 {
+        let trace = std::mem::replace(&mut rig.trace, other.into());
+        rig.fire(0, Class::Manual);
+        rig.trace = trace;
+        rig.run(15);
+    }
+    rig.held_seals = Some(Vec::new());
+    rig.run(3000);
+    rig.visit(1, entry, &trail);
+    rig.run(100);
+    rig.answer_held_roll_calls(1);
+    rig.run(100);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.held_seals = Some(Vec::new());
+    rig.run(2000);
+    assert_eq!(rig.verdicts(), ["2 spans, host-1 unverified"]);
+}
+
+#[test]
+fn a_late_hit_that_comes_while_its_giant_is_being_judged_is_kept_for_it() {
+    let mut rig = Rig::on_defaults(8);
+    rig.replace_coordinator_with(Settings { giant_facts: 1, ..Settings::default() });
+    let (entry, trail) = rig.pair(Via::Proxy);
+    rig.visit(5, entry, &trail);
+    (rig.hosts[5].stalled_until_ms, rig.held_jobs) = (u64::MAX, Some(Vec::new()));
+    rig.collect(0, 2000);
+    rig.hosts[5].stalled_until_ms = 0;
+    rig.run(200);
+    assert_eq!(rig.run_held_jobs(), 1);
+    rig.held_jobs = None;
+    rig.run(8000);
+    assert_eq!(rig.verdicts(), ["3 spans"]);
 }

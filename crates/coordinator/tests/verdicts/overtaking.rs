@@ -188,3 +188,20 @@ fn a_restored_machine_that_is_behind_with_its_pieces_vouches_for_nothing() {
     rig.pass(8000);
     assert_eq!(rig.verdicts(), ["2 spans, host-3 unverified"]);
 }
+
+#[test]
+fn a_piece_does_not_clear_a_hit_that_follows_it_in_the_same_read() {
+    let mut rig = Rig::without_wait(4);
+    let (entry, trail) = served(&mut rig);
+    rig.live(HOT).is_starved = true;
+    rig.fire(0, Class::Error);
+    await_roll_call(&mut rig);
+    let calls = Vec::from_iter(rig.live(HOT).inbox.extract_if(.., |it| matches!(it, ToAgent::RollCall(_))));
+    rig.live(HOT).holds_output = true;
+    rig.give_turn(HOT);
+    rig.put_behind(HOT);
+    rig.visit(HOT, entry, &trail);
+    (rig.live(HOT).inbox, rig.live(HOT).holds_output) = (calls, false);
+    rig.give_turn(HOT);
+    assert_no_false_complete(&mut rig, 3);
+}

@@ -18,6 +18,8 @@ pub struct Live {
     pub inbox: Vec<ToAgent>,
     /// It takes only the turns that the test gives it.
     pub is_starved: bool,
+    /// Its messages wait for a later turn, and the coordinator reads them with that turn's.
+    pub holds_output: bool,
 }
 
 impl Rig {
@@ -25,7 +27,8 @@ impl Rig {
     pub fn make_live(&mut self, host: usize) {
         let memory = Memory::anonymous(16 << 20).unwrap();
         let agent = self.open_agent(host, memory, Now::default());
-        self.hosts[host].live = Some(Live { agent, ring: Vec::new(), inbox: Vec::new(), is_starved: false });
+        let (ring, inbox) = Default::default();
+        self.hosts[host].live = Some(Live { agent, ring, inbox, is_starved: false, holds_output: false });
         self.kill(host);
         self.dial_again(host);
         self.pass(1000);
@@ -96,7 +99,7 @@ impl Rig {
     pub fn give_turn(&mut self, host: usize) -> Vec<ToCoordinator> {
         let (now, at) = (self.clocks(host), self.now());
         let state = &mut self.hosts[host];
-        let Live { agent, ring, inbox, .. } = state.live.as_mut().expect("the host has a real agent");
+        let Live { agent, ring, inbox, holds_output, .. } = state.live.as_mut().expect("the host has a real agent");
         if !ring.is_empty() {
             let sources = [Source { service: state.info.services[0].clone(), ..Source::default() }];
             agent.ingest(
@@ -106,7 +109,7 @@ impl Rig {
         }
         inbox.drain(..).for_each(|message| agent.receive(now, 0, message));
         agent.advance(now);
-        let sent = std::mem::take(agent.output(0));
+        let sent = if *holds_output { Vec::new() } else { std::mem::take(agent.output(0)) };
         if let Some((link, intake)) = state.link.as_mut().filter(|_| !sent.is_empty()) {
             self.core.handle_agent(at, *link, intake, sent.clone()).unwrap();
         }
