@@ -73,3 +73,19 @@ Sealing on time would take the gap for a first export and a new kind of ruling t
 ## Changed tests
 
 Two cases in `exports.rs` required the gap for a first export beside a stalled host. They now also take a gap that truly calls that host `late`. Both still fail on any other gap.
+
+## The review
+
+A reviewer who wrote none of it found two false `complete`s, [one here](bugs/a-lift-could-reach-a-seal-that-it-had-not-checked.md#what-the-fix-broke) and [one in the ring](bugs/a-drop-during-a-commit-left-its-trace-complete.md). 5,300 random histories with one real agent showed no other.
+Two more were mended from reading alone, and have no test: a seal that joined a cohort after one of its hosts had left was never judged again for that host, and a full table of held traces lifted the ones that it left out.
+
+The reviewer then removed 36 guards one at a time, and the scripted tests caught 17. Four of the rest gave a false `complete`, and now have tests. No scripted test holds these:
+
+| Where | Guards |
+| --- | --- |
+| `amend`, `amendable` | The search has reached the naming round; every doubt has expired; every gap comes from the search; routes, where only the naming round had a stock SDK |
+| `liftable` | The round is old enough for its answers to be kept; a revisit's round watched the trace |
+| `Silences` | A cohort's time is its earliest; an answer that a cohort awaits outlasts a hold on lifts |
+| Others | A batch with over 64 late hosts is reopened; a silent host is waited for only on its stream's link |
+
+The proof's model check does not call `Search::conclude`. A lift ignores a host's word that it has had nothing new, so a late host that remembers only seconds gets an `evicted` doubt where a prompt one would get none.

@@ -5,7 +5,7 @@
 | How it showed | Found by | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |
 | A callee's machine rebooted, and 12 to 32 traces from the 2 s before lacked its span for good, though their coordinator had held it. | A tester of the wait | The death took one coordinator's weight for a moment, so agents withdrew its traces. It dropped each that was under 2 s old, since hosts keep their pins. | It keeps a trace whose walk is over, or one of whose hosts has lost its link. | `a_withdrawn_trace_keeps_the_spans_that_its_new_coordinator_may_not_get` |
-| A host whose relay was paused was `unreachable` in 3 to 19 of 720 first revisions. | A tester who reran the earlier finds | Its new link opened in the last 300 ms before the deadline. It then no longer passed for stalled, and its claim on that link was cut off before the piece came. | A new link counts as a stall, and the piece gets until 7.2 s. | `a_host_that_finds_another_relay_as_the_deadline_comes_is_not_blamed` |
+| A host whose relay was paused was `unreachable` in 3 to 19 of 720 first revisions. | A tester who reran the earlier finds | Its new link opened in the last 300 ms before the deadline. It then no longer passed for stalled, and its claim on that link was cut off before the piece came. | A new link counts as a stall, and the piece gets until 7.2 s. | `a_host_that_finds_another_relay_as_the_deadline_comes_is_at_most_late` |
 | Links that were all reset for 1.8 s at the end of the wait put every host in a gap. | A review of the changed tests | Only a host with an open link passed for stalled. | So does one that lost its link together with most others. | `links_that_are_all_reset_as_the_wait_ends_are_not_blamed_on_their_hosts` |
 | The lab's `queues`, on the defaults, had traces that were `complete` only after 11.7 s. | A review of the changed tests | Where the roll call after the wait found a consumer, the next wait counted from that roll call. | It counts from the consumer's records. | `work_that_only_the_roll_call_after_the_wait_finds_is_waited_for_from_its_own_end` |
 | The relay's script still blamed the host in about one trace of 1,000, also with `0s`. | The tester who reran it, from logged seals | A new link had answered its first ping, and its roll call was still queued, so it seemed to owe nothing. | A queued roll call counts as owed. | `a_host_that_has_just_changed_its_link_gets_the_rest_of_a_stall_to_answer_on_it` |

@@ -262,8 +262,9 @@ impl Agent {
     /// A record never reached the pool. If its trace may be stored, a revision must say so.
     pub(super) fn note_late_loss(&mut self, hash: u64) {
         let is_watched = self.is_watched(hash);
-        // A visit that still runs keeps its pin long after the watch.
-        if let Some(pin) = self.pins.get_mut(hash).filter(|pin| is_watched || pin.revisions.may_exist) {
+        // A visit that still runs keeps its pin long after the watch. A subscriber's seal may be on its way already.
+        let may_be_stored = |pin: &&mut Pin| is_watched || pin.revisions.may_exist || !pin.subscriptions.is_empty();
+        if let Some(pin) = self.pins.get_mut(hash).filter(may_be_stored) {
             (pin.revisions.unstored, pin.revisions.late_loss) = (true, LateLoss::Untold);
             pin.revisions.unstored_at_ms.get_or_insert(self.now.ms);
         } else if let Some(put_off) = self.pins.put_off.get_mut(&hash) {

@@ -356,7 +356,7 @@ impl Latecomers {
         (debt.asked, debt.is_met) = (None, true);
         let asked = Vec::from_iter(debt.seals(in_hand));
         let held = Vec::from_iter(answer.hits.iter().filter_map(|&place| Some(asked.get(place as usize)?.trace)));
-        rulings.note_held(&held);
+        rulings.note_held(&held, now);
         self.doubted.extend(held);
         // A goodbye excuses a lost pool, but only one from before the stay: no watcher of these seals read a later one.
         let (pool_lost_at, first_pool_at) = (host.crashed_at(now), Some(host.pool_made_by(now)));

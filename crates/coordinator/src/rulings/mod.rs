@@ -100,7 +100,7 @@ impl Rulings {
 
     /// `made_at` is the time of the snapshot on which the seal was made.
     pub(crate) fn note_sent(&mut self, silent: Silent, made_at: Instant) {
-        self.silences.note_sent(silent, made_at);
+        self.unsettled.extend(self.silences.note_sent(silent, made_at));
     }
 
     /// Whether some seal of the batch waits for the host's answer to it.
@@ -119,8 +119,8 @@ impl Rulings {
     }
 
     /// Some host holds more of these traces, so no answer lifts a gap of theirs.
-    pub(crate) fn note_held(&mut self, traces: &[TraceId]) {
-        self.silences.note_held(traces);
+    pub(crate) fn note_held(&mut self, traces: &[TraceId], now: Instant) {
+        self.silences.note_held(traces, now);
     }
 
     /// Stands for the doubts that have been added so far.

@@ -75,8 +75,9 @@ pub(super) struct Silences {
     traces: usize,
     awaited: BTreeMap<HostId, Awaited>,
     heard: Vec<Heard>,
-    /// The traces of which some host that is not awaited holds more.
+    /// The traces of which some host that is not awaited holds more, and when one last said so. If the table is full, any may be.
     held: HashSet<TraceId>,
+    held_at: Instant,
 }
 
 fn of_batch(batch: u64) -> std::ops::RangeInclusive<(u64, HostSum)> {
@@ -84,7 +85,8 @@ fn of_batch(batch: u64) -> std::ops::RangeInclusive<(u64, HostSum)> {
 }
 
 impl Silences {
-    pub(super) fn note_sent(&mut self, Silent { batch, hosts, member }: Silent, made_at: Instant) {
+    /// Returns the trace with those of its hosts that its cohort has given up on already.
+    pub(super) fn note_sent(&mut self, Silent { batch, hosts, member }: Silent, made_at: Instant) -> Option<Unsettled> {
         let cohort = self.cohorts.entry((batch, HostSum::of(hosts.iter().copied()))).or_insert_with(|| {
             hosts.iter().for_each(|&host| self.awaited.entry(host).or_default().cohorts += 1);
             let unheard = hosts.iter().enumerate().map(|(place, &host)| (host, 1 << place)).collect();
@@ -93,6 +95,9 @@ impl Silences {
         cohort.made_at = cohort.made_at.min(made_at);
         cohort.members.push(member);
         self.traces += 1;
+        let is_given_up = |host: &HostId| cohort.unheard.iter().all(|(id, _)| id != host);
+        (cohort.unheard.len() < hosts.len())
+            .then(|| (hosts.into_iter().filter(is_given_up).collect(), vec![member.trace]))
     }
 
     pub(super) fn awaits(&self, host: HostId, batch: u64) -> bool {
@@ -109,8 +114,9 @@ impl Silences {
         self.awaited.get_mut(&host).into_iter().for_each(|awaited| _ = awaited.claims.insert(trace, now));
     }
 
-    pub(super) fn note_held(&mut self, traces: &[TraceId]) {
+    pub(super) fn note_held(&mut self, traces: &[TraceId], now: Instant) {
         self.held.extend(traces.iter().take(MOST_TRACES.saturating_sub(self.held.len())));
+        self.held_at = if traces.is_empty() { self.held_at } else { now };
     }
 
     /// The rulings that the answers from before `noted_until` allow. Every other trace that waited for those, or waits in vain,
@@ -135,7 +141,7 @@ impl Silences {
                 let since = cohort.latest_since();
                 let is_open = |member: &&Member| {
                     awaited.claims.get(&member.trace).is_some_and(|&at| at >= cohort.made_at)
-                        || self.held.contains(&member.trace)
+                        || (self.held.contains(&member.trace) || self.held.len() >= MOST_TRACES)
                         || (member.asked & bit != 0 && !heard.has_alerted_all)
                         || host.info.uncounted
                         || heard.answer.doubts(member.since, member.since.lost).ne(heard.answer.losses(since))
@@ -189,7 +195,8 @@ impl Silences {
             needed_from.get(id).into_iter().for_each(|from| awaited.claims.retain(|_, at| *at >= *from));
             awaited.cohorts > 0 || !awaited.claims.is_empty()
         });
-        if self.cohorts.is_empty() {
+        let is_newer = |made_at: Instant| made_at > self.held_at;
+        if !self.held.is_empty() && is_newer(noted_until) && self.cohorts.values().all(|it| is_newer(it.made_at)) {
             self.held = HashSet::default();
         }
     }

@@ -159,7 +159,7 @@ fn a_silence_that_the_deadline_leaves_time_to_outlast_does_not_cost_the_wait() {
 }
 
 #[test]
-fn a_host_that_finds_another_relay_as_the_deadline_comes_is_not_blamed() {
+fn a_host_that_finds_another_relay_as_the_deadline_comes_is_at_most_late() {
     for linked_at_ms in (6600..7100).step_by(10) {
         let mut rig = Rig::on_defaults(4);
         rig.pair(Via::Proxy);

@@ -1,5 +1,6 @@
 //! A real agent that is behind with its pieces. However its answers pass them, no seal that lacks a visit is `complete`.
 
+use backtrail_coordinator::Settings;
 use backtrail_model::{Class, Rank};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 
@@ -204,4 +205,34 @@ fn a_piece_does_not_clear_a_hit_that_follows_it_in_the_same_read() {
     (rig.live(HOT).inbox, rig.live(HOT).holds_output) = (calls, false);
     rig.give_turn(HOT);
     assert_no_false_complete(&mut rig, 3);
+}
+
+/// The hot host's ring drops a second visit while the seal is on its way, and its agent does not watch the trace yet.
+fn verdicts_after_a_drop_during_the_commit(all_calls_direct: bool, is_named: bool) -> Vec<String> {
+    let mut rig = Rig::on_defaults(4);
+    rig.replace_coordinator_with(Settings { all_calls_direct, ..Settings::default() });
+    rig.make_live(HOT);
+    if !all_calls_direct {
+        rig.fill_watch_table(HOT);
+    }
+    rig.pair(Via::Direct);
+    rig.pass(100);
+    rig.held_seals = Some(Vec::new());
+    rig.fire(0, Class::Error);
+    while rig.held_seals.as_ref().is_some_and(Vec::is_empty) {
+        rig.pass(TICK_MS);
+    }
+    rig.pass(100);
+    rig.note_drop(HOT, is_named);
+    rig.pass(5000);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.pass(90_000);
+    rig.verdicts()
+}
+
+#[test]
+fn a_visit_that_a_ring_drops_before_the_release_leaves_a_gap() {
+    let cases = [(false, false), (true, false), (false, true), (true, true)];
+    let ends = cases.map(|(is_direct, is_named)| verdicts_after_a_drop_during_the_commit(is_direct, is_named));
+    assert!(ends.iter().all(|verdicts| verdicts.last().unwrap().contains("host-1")), "{ends:?}");
 }

@@ -4,7 +4,7 @@ use backtrail_agent::{Agent, Batch, Feed, Memory, Now, Settings};
 use backtrail_coordinator::{Intake, LinkId};
 use backtrail_model::record::{Body, Header, Record};
 use backtrail_model::{Class, ClusterKey, Epoch, HostId, Source, Ticket, TraceId, Trigger, TriggerId};
-use backtrail_wire::link::{Lineage, ToAgent, ToCoordinator};
+use backtrail_wire::link::{Lineage, RollCall, ToAgent, ToCoordinator};
 
 use super::Rig;
 
@@ -93,6 +93,33 @@ impl Rig {
             live.inbox.push(ToAgent::Ask { trace, ticket, trigger, allowance: 1 << 10, links });
         }
         self.give_turn(host);
+    }
+
+    /// Has a real agent read in its ring that a whole visit of the trace found no room there.
+    pub fn note_drop(&mut self, host: usize, is_named: bool) {
+        let (now, traces) = (self.clocks(host), [self.trace]);
+        let dropped_traces = is_named.then_some(&traces[..]);
+        let batch = Batch { dropped_records: 3, dropped_traces, ..Batch::new(Feed::Process(1)) };
+        self.live(host).agent.ingest(now, &batch);
+    }
+
+    /// Leaves a real agent no room to watch a further trace.
+    pub fn fill_watch_table(&mut self, host: usize) {
+        let mut traces = (1u128 << 100..).map(|number| ClusterKey::default().fingerprint(number.into()));
+        for count in (0..16).rev().map(|power| 1 << power) {
+            let is_watched = |sent: &ToCoordinator| matches!(sent, ToCoordinator::RollAnswer(it) if it.watch_ms > 0);
+            loop {
+                let mut call = Box::new(RollCall { round: 1 << 30, ..RollCall::default() });
+                call.asked[0] = traces.by_ref().take(count).collect();
+                self.live(host).inbox.push(ToAgent::RollCall(call));
+                if !self.give_turn(host).iter().any(is_watched) {
+                    break;
+                }
+            }
+        }
+        self.kill(host);
+        self.dial_again(host);
+        self.pass(1000);
     }
 
     /// Has a real agent drain its ring, read its link and send. The coordinator reads that as one batch.
