@@ -26,9 +26,14 @@ impl Case<'_> {
     pub(super) fn wrong_gaps(&self, revision: &Revision<'_>, cut_ms: u32) -> Vec<(Promise, &'static str, String)> {
         let gaps = &revision.head.gaps;
         let loss = |place| Some((self.misdeclared(revision, place, cut_ms)?, self.describe(revision, place)));
-        let untrue = gaps.iter().find(|gap| !self.is_true(revision, gap, cut_ms));
-        let needless = gaps.iter().find(|gap| gap.is_doubt() && untrue.is_none() && self.owes_nothing(revision));
-        let wrong = [("untrue gap", untrue), ("needless gap", needless)];
+        // Across machines the lab does not see an agent wait for a core. Such gaps fail under a name of their own, and hide no other.
+        let is_unseen =
+            |gap: &&Gap| self.circumstances.skew_ms > 0 && gap.cause.as_ref().unwrap_or(&gap.reason) == "late";
+        let unexplained = || gaps.iter().filter(|gap| !self.is_true(revision, gap, cut_ms));
+        let (unseen, untrue) = (unexplained().find(is_unseen), unexplained().find(|gap| !is_unseen(gap)));
+        let needless =
+            gaps.iter().find(|gap| gap.is_doubt() && untrue.or(unseen).is_none() && self.owes_nothing(revision));
+        let wrong = [("untrue gap", untrue), ("late host that no fault explains", unseen), ("needless gap", needless)];
         let wrong = wrong.into_iter().filter_map(|(kind, gap)| Some((kind, format!("{:?}", gap?))));
         let all = self.places().find_map(loss).into_iter().chain(wrong);
         all.map(|(kind, detail)| (Promise::Declared, kind, detail)).collect()
