@@ -201,3 +201,49 @@ Six sampled traces of the healthy run had a live host's spans in no revision. Th
 [One machine can show starved hosts](starved-hosts-in-the-lab.md), but only with a fault that we scaled by hand, at a fifteenth of the rate. It has no 2,000 links on each coordinator, and no zone's loss at the peak.
 So: **on machines that lose time as they please, does 0.9.0 store the healthy storm whole in 10 s, what does a zone's loss then cost, and does every sampled request have an outcome once the run has drained?**
 d851fbb3 runs on the same machines in turn, so that the machines' share is known. The unthinned storm needs the same 75 machines of 8 cores as before. Nine small machines rehearse the scripts first.
+
+## The first answers: the hot agent, and the deciding thread
+
+Three runs on one set of 75 machines, in this order, unthinned and with the giants. b8b4b518 has answers that pass pieces, one judgment of silence for each batch, and rings that name what they drop.
+Each run drained before it was judged. The lab read back 60,000 to 103,000 traces, spread evenly over the load. It found no false `complete` and no lost span, and each of those requests was stored or refused by name.
+
+| | d851fbb3, healthy | b8b4b518, healthy | b8b4b518, a zone's loss |
+| --- | --- | --- | --- |
+| Seconds of storm | 150 | 150 | 90, with the loss after 30 |
+| Most stolen: a coordinator; a machine of hosts | 21%; 16% | 18%; 28% | 8%; 28% |
+| Whole in 10 s: all; errors | 99.998%; 99.999% | 85.3%; 88.6% | 59.5%; 76.2% |
+| `complete` in 10 s | 99.2% | 44.9% | 58.7% |
+| Traces refused: slow; error | None | 7.4%; none | 52%; 7.6% |
+| To a reader: half; 99%; slowest, s | 6.6; 7.9; 10.5 | 6.9; 9.7; 57 | 6.7; 22; 55 |
+| Verdicts; reads of the store, for a first revision | 1.57; 0.04 | 2.23; 0.13 | 1.62; 0.41 after the loss |
+| Cores: coordinators; store nodes; agents | 20.6; 11.4; 109 | 22.0; 14.6; 117 | 17.8; 9.9; 121 |
+| Rings that overflowed | 0 | 2 | 0 |
+| The last work ended, after the load | 57 s | Not within 203 s | 88 s |
+
+**The two healthy runs do not compare.** The same machines lost different amounts of time five minutes apart. In d851fbb3's run no hot agent fell behind for long, and that build then met every required figure. In the other, two did.
+
+**A hot agent that falls behind once stays behind.** One needed 0.23 of a core while it was prompt. Its machine then lost 26 to 38% of its time for 45 s. The agent's need rose to 0.56 and then 0.74, and it stayed saturated to the end, even when only 9% was stolen.
+In saturated agents of the next run, unpacking old segments took 11 to 16% of the time and walking the index's chains 12 to 13%, against 7 and 9% in a prompt one. The rest of the profile is flat.
+
+| Seconds of the load | What followed |
+| --- | --- |
+| 60 to 85 | The two agents answered rounds late. From then on under 2% of the first revisions were `complete`. |
+| 85 on | Up to 25,000 seals a second lacked their spans. Each needs a later revision, which asks the same agent again. |
+| 110 on | Their pins ran out. 423,000 slow triggers were refused as `pin_space`, and then 554,000 as `overload`, while a third of the coordinators' time was idle. |
+| After the load | An idle tier made the later revisions at about 7,000 a second. After 203 s it had made 2.9 million in all, and 14,000 traces and 79,000 pins were left. |
+
+The coordinators' CPU no longer triples: the parts took 1.6 cores each, against 3.2 in the earlier run with such hosts.
+
+**A zone's loss stopped the tier for five seconds, and halved it for thirty more.** Before the loss it stored 74,000 traces a second, 99% of them `complete` at once.
+
+| Seconds after the loss | Stored a second | What the four survivors did |
+| --- | --- | --- |
+| 0 to 5 | 7,000 to 13,000 | Their link threads went from 0.6 cores to between 1.3 and 2.0. Their tunnels were full, and dropped 8,000 packets a second. One turned away 2,900 requests to relay to a dead peer, each after a handshake. Round trips took 2 to 3.5 s. |
+| 5 to 10 | 2,000 | The deciding thread was full or did not answer, while the parts took 0.2 to 0.6 of a core. Each backlog reached its bound of 80,000, and 79,000 errors a second were refused. |
+| 10 to 42 | 30,000 to 60,000 | The deciding thread was 75 to 100% busy, against 22 to 48% before. Each coordinator got up to 230,000 offers a second, in place of 30,000. Together they read up to 39,000 stored traces a second. |
+
+The relays' handshakes are a suspect, and not a proven cause. Twenty sampled traces of the dead coordinators kept an `evicted` doubt for good.
+
+**Across machines the lab cannot tell whether a `late` gap is true,** since it does not see an agent wait for a core. It counted 17,205, 42,734 and 2,852 untrue gaps, and 737 wrong reasons. All that it printed were `late` gaps, of hot hosts or of hosts on a stalled machine. It now counts those under a name of their own.
+
+**The player cannot be made much cheaper.** It takes 2.3 cores on each machine of hosts. In a profile, about 60% of that is the SDK, mostly in cache misses, since one thread records for 36 applications. The lab's own planning and content take about 30%. We left it as it is.
