@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use backtrail_model::cursor::Cursor;
-use backtrail_model::fetch::fetch;
 use backtrail_model::proto::write_varint;
 
 use crate::field::{Role, hash, same, tag, take_number};
@@ -19,8 +18,6 @@ use crate::text;
 
 /// The low bits of an index entry are its plan's place, and the others are those of its hash.
 const PLACE_BITS: u64 = 0xffff;
-/// A plan has room for the index entries of so many of the plans between which it chooses.
-const SHORTCUTS: usize = 5;
 
 /// The plans of one ring. Any thread reads them without waiting, while one [`crate::Planner`] adds to them.
 /// A plan is never changed or freed, which is what makes that safe.
@@ -87,38 +84,8 @@ pub(crate) enum Action {
     Choose {
         seed: u64,
         fields: Box<[(u8, Keep)]>,
-        shortcuts: Shortcuts,
     },
     Fill(Fill),
-}
-
-/// Copies of the index entries of a plan's first choices. Between two requests the index leaves the cache, and these come
-/// back with the plan. They change no result, so all are equal.
-#[derive(Debug, Default)]
-pub(crate) struct Shortcuts([AtomicU64; SHORTCUTS]);
-
-impl PartialEq for Shortcuts {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
-impl Eq for Shortcuts {}
-
-impl Shortcuts {
-    /// Zero if the hash has no shortcut.
-    #[inline(always)]
-    fn place_of(&self, hash: u64) -> u16 {
-        let differences = self.0.iter().map(|entry| entry.load(Ordering::Acquire) ^ (hash & !PLACE_BITS));
-        differences.min().and_then(|least| least.try_into().ok()).unwrap_or(0)
-    }
-
-    /// Takes the index entry, in place of an earlier one for its hash, if there is room.
-    fn note(&self, entry: u64) {
-        let is_for_it = |held: u64| (held ^ entry) <= PLACE_BITS || held == 0;
-        let shortcut = self.0.iter().find(|shortcut| is_for_it(shortcut.load(Ordering::Relaxed)));
-        shortcut.inspect(|shortcut| shortcut.store(entry, Ordering::Release));
-    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -181,31 +148,17 @@ impl Plans {
         debug_assert_eq!(*plan.layout.bytes, *span.fields.layout);
         let fill = match &plan.action {
             Action::Fill(fill) => fill,
-            Action::Choose { seed, fields, shortcuts } => {
-                self.chosen(plan, shortcuts, choice(*seed, fields, span.fields.values)?)?
-            }
+            Action::Choose { seed, fields } => self.chosen(plan, choice(*seed, fields, span.fields.values)?)?,
         };
         let (written, rest) = fill.run(span, room)?;
         Some(Planned { template: fill.template, written, rest })
     }
 
     #[inline]
-    fn chosen(&self, first: &Plan, shortcuts: &Shortcuts, choice: u64) -> Option<&Fill> {
-        let Plan { layout, action: Action::Fill(fill), .. } =
-            self.at(shortcuts.place_of(choice)).or_else(|| self.get(choice))?
-        else {
-            return None;
-        };
-        // Each step would otherwise wait for its own part of these.
-        fetch(&*fill.steps);
-        fetch(&*fill.bytes);
-        (layout.id == first.layout.id).then_some(fill)
-    }
-
-    /// Call it whenever a plan has been put for a choice of the plan for `first`.
-    pub(crate) fn add_shortcut(&self, first: u64, choice: u64) {
-        if let Some(Plan { action: Action::Choose { shortcuts, .. }, .. }) = self.get(first) {
-            shortcuts.note(self.entry(choice).1);
+    fn chosen(&self, first: &Plan, choice: u64) -> Option<&Fill> {
+        match self.get(choice)? {
+            Plan { layout, action: Action::Fill(fill), .. } if layout.id == first.layout.id => Some(fill),
+            _ => None,
         }
     }
 
@@ -356,13 +309,4 @@ impl Fill {
         }
         Some((out.len(), values))
     }
-}
-
-#[test]
-fn a_shortcut_leads_to_the_newest_plan_of_its_own_hash() {
-    let (shortcuts, hash) = (Shortcuts::default(), |number: u64| hash(number, b"statement"));
-    let note = |number, place: u64| shortcuts.note(hash(number) & !PLACE_BITS | place);
-    (1..=SHORTCUTS as u64 + 1).for_each(|number| note(number, number));
-    note(2, 9);
-    assert_eq!([0, 1, 2, 5, 6].map(|number| shortcuts.place_of(hash(number))), [0, 1, 9, 5, 0]);
 }

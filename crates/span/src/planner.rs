@@ -96,10 +96,7 @@ impl Planner {
         }
         let Some(second) = choice(lesson.seed, &fields, sample.fields.values) else { return Ok(()) };
         self.put(plans, second, plan(Action::Fill(fill)))?;
-        let choose = Action::Choose { seed: lesson.seed, fields: fields.into(), shortcuts: <_>::default() };
-        self.put(plans, first, plan(choose))?;
-        plans.add_shortcut(first, second);
-        Ok(())
+        self.put(plans, first, plan(Action::Choose { seed: lesson.seed, fields: fields.into() }))
     }
 
     fn layout(&mut self, bytes: &[u8]) -> Layout {
