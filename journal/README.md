@@ -94,6 +94,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 ## The coordinator's cost
 
 - [Why a coordinator stays at three times its floor](the-coordinators-floor.md)
+- [What gives way at 50,000 traces a second on one machine](fifty-thousand-on-one-machine.md)
 - [Cheaper deciding](cheaper-deciding.md)
 - [Cheaper digests](cheaper-digests.md)
 - [A coordinator's threads wake with cold caches](cold-caches.md)

@@ -10,6 +10,7 @@ impl Coordinator {
     /// Has each part give the sink its drafts of these traces, or with `None` all of them, in its next turn. The channel
     /// closes when all have done so.
     pub fn send_drafts(&mut self, traces: Option<&[TraceId]>, sink: &DraftSink) {
+        self.drafts_read_at = self.common.now;
         let parts = self.parts.len();
         for (number, berth) in self.parts.iter_mut().enumerate() {
             let is_own = |trace: &TraceId| part_of_trace(*trace, parts) == number;

@@ -82,6 +82,7 @@ pub struct Coordinator {
     /// With the parts' figures as they were after their last turn.
     stats: Stats,
     refused_at: Instant,
+    drafts_read_at: Instant,
     ticked_at: Instant,
     chores_at: Instant,
     swept_at: Instant,
@@ -125,6 +126,7 @@ impl Coordinator {
             unconfirmed: Default::default(),
             stats: Stats::default(),
             refused_at: LONG_AGO,
+            drafts_read_at: LONG_AGO,
             ticked_at: Instant::START,
             chores_at: Instant::START,
             swept_at: Instant::START,

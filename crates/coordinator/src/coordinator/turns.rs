@@ -17,6 +17,10 @@ use crate::trace::Common;
 /// No more parts than this are expected to have a giant at once, so further parts do not make each one's share smaller.
 const GIANTS_AT_ONCE: usize = 4;
 
+/// With so many traces, frames and turns are as few as in an overload. Their wait for a first export hides a slower walk
+/// from all but the readers of drafts. See journal/fifty-thousand-on-one-machine.md.
+const FEWER_FRAMES_FROM: u64 = 10_000;
+
 /// Slow traces begin oldest first, unless the queue holds this many seconds of them.
 const LONGEST_IN_ORDER_S: f64 = 3.0;
 
@@ -174,8 +178,9 @@ impl Coordinator {
             }
         }
         // Each frame changes its host, which would have to be copied if the snapshot came first.
-        let is_hurried = self.is_hurried();
-        self.links.flush(&mut self.common.fleet, is_hurried, now);
+        let saves_frames =
+            self.is_hurried() || (self.stats.traces >= FEWER_FRAMES_FROM && now - self.drafts_read_at > DELIVERY);
+        self.links.flush(&mut self.common.fleet, saves_frames, now);
         for number in 0..self.parts.len() {
             if may_lend
                 && is_due

@@ -13,8 +13,8 @@ use crate::time::{Instant, LONGEST_ROUND_INTERVAL, Micros, halved_to, millis, ne
 /// A frame costs both ends a system call, so the flush interval grows with the links, to keep to about this many a
 /// second.
 const FRAMES_PER_S: i64 = 4000;
-/// Or to this, when the coordinator is short of time.
-const FRAMES_PER_S_STRAINED: i64 = 1000;
+/// Or to this, when the coordinator is short of time or has a storm's traces.
+const FEWER_FRAMES_PER_S: i64 = 1000;
 const MAX_FLUSH_INTERVAL: Micros = millis(100);
 /// From so many links, a host gets one frame for each round. Two would double the packets, and leave the rounds' bytes to
 /// half of the time. See journal/a-failover-at-full-size.md.
@@ -186,9 +186,9 @@ impl Links {
     }
 
     /// Releases, which no walk waits for, go with the next urgent frame or with the slowest of the beats.
-    pub(crate) fn flush(&mut self, fleet: &mut Fleet, is_strained: bool, now: Instant) {
+    pub(crate) fn flush(&mut self, fleet: &mut Fleet, saves_frames: bool, now: Instant) {
         let before = std::mem::replace(&mut self.flushed_at, now);
-        let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
+        let per_s = if saves_frames { FEWER_FRAMES_PER_S } else { FRAMES_PER_S };
         let longest = if self.len() >= ONE_FRAME_A_ROUND_FROM { LONGEST_ROUND_INTERVAL } else { MAX_FLUSH_INTERVAL };
         let interval = halved_to(longest, self.len() as i64 * millis(1000) / per_s);
         (self.interval, fleet.flush_interval) = (interval, interval);

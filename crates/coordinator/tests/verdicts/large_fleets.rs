@@ -23,6 +23,24 @@ fn a_busy_host_of_a_large_fleet_gets_one_frame_for_each_round() {
     assert!(smaller >= 18 && (9..=11).contains(&large), "{smaller} and {large}");
 }
 
+#[test]
+fn frames_are_fewer_while_a_coordinator_has_a_storms_traces_and_nobody_reads_drafts() {
+    let (mut rig, mut firsts) = (Rig::on_defaults(60), (1..).step_by(30));
+    let mut frames_in_1_s = |rig: &mut Rig| {
+        let before = rig.hosts[7].frames_heard;
+        for first in firsts.by_ref().take(100) {
+            flood_of(rig, Class::Error, 0, first..=first + 29);
+            rig.run(5);
+        }
+        assert!(!rig.core.is_hurried());
+        rig.hosts[7].frames_heard - before
+    };
+    let frames = [(); 5].map(|()| frames_in_1_s(&mut rig));
+    rig.core.send_drafts(Some(&[TRACE]), &futures::channel::mpsc::unbounded().0);
+    let with_a_reader = frames_in_1_s(&mut rig);
+    assert!(frames[1].min(with_a_reader) >= 35 && frames[4] <= 20, "{frames:?} and {with_a_reader}");
+}
+
 /// The request fires and has to wait, while every host answers `delay_ms` late. Returns whether it is held, and not refused.
 fn is_held(hosts: usize, class: Class, delay_ms: u64) -> bool {
     let mut rig = Rig::new(hosts);
