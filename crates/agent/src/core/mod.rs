@@ -26,6 +26,7 @@ mod open_counts;
 mod open_visits;
 mod patience;
 mod piece;
+mod piece_queue;
 mod pin;
 mod pin_redactor;
 mod pins;
