@@ -9,7 +9,7 @@
 //!
 //! A host on a relay falls silent whenever the relay does, so it stays there no longer than it must.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -255,6 +255,14 @@ impl Mesh {
         let Some(Poll::Ready(result)) = member.attempt.as_mut().map(|(_, attempt)| attempt.poll_unpin(context)) else {
             return;
         };
+        // A coordinator that neither this host nor its relay can dial is down. A fleet's further handshakes would reach its
+        // peers just as they take over its traces.
+        let is_turned_away =
+            |error: &io::Error| !matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::ConnectionRefused);
+        let has_failed = |address: &Address| address.has_failed && address.leads_to == Some(member.id);
+        if link.is_none() && result.as_ref().is_err_and(is_turned_away) && self.addresses.iter().any(has_failed) {
+            member.restarting_until_ms = now_ms + UNHURRIED_MS;
+        }
         if let Some((greeted, (way, _))) = result.ok().zip(member.attempt.take()) {
             self.take(greeted, way, now_ms);
             // The direct way may be due.
@@ -386,6 +394,26 @@ mod tests {
                 assert_eq!(rig.mesh.members[0].attempt.take().is_some(), is_asked);
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_coordinator_that_a_relay_cannot_dial_either_is_left_alone_for_a_while() {
+        let (mut rig, mut peer, mut codec) = (Rig::new(), Rig::new(), Codec::default());
+        futures::future::join(rig.answer(false), peer.answer(true)).await;
+        peer.mesh.links[0].is_welcome = true;
+        rig.mesh.links.append(&mut peer.mesh.links);
+        let mut is_asking = |mesh: &mut Mesh, context: &mut Context<'_>, now_ms| {
+            mesh.poll(context, &mut codec, now_ms);
+            mesh.members[0].attempt.is_some()
+        };
+        let failed = poll_fn(|context| match is_asking(&mut rig.mesh, context, RELAY_EVERY_MS) {
+            true => Poll::Pending,
+            false => Poll::Ready(()),
+        });
+        futures::future::join(Rig::greet(&peer.door, None), failed).await;
+        let context = &mut Context::from_waker(std::task::Waker::noop());
+        let times = [2 * RELAY_EVERY_MS, RELAY_EVERY_MS + UNHURRIED_MS];
+        assert_eq!(times.map(|now_ms| is_asking(&mut rig.mesh, context, now_ms)), [false, true]);
     }
 
     #[tokio::test]
