@@ -46,6 +46,7 @@ A starved agent empties the set at each drain, so only a long pause fills it.
 | The agent dies between reading the set and committing | The slots are emptied only after the pool's commit. |
 | The agent restarts before a revision has told of the loss | The journal does not keep that duty, so the new agent reports its last drop as of any trace. |
 | The dropped span has links | Its receipts would have been records of other traces, so the drop is unnamed. |
+| The agent's table of evicted traces forgets a name | The host reports that as it does any forgetting, which doubts the traces that had begun by the drop. The default table has over a million entries. |
 | The set is full, the ring is damaged, or the writer is of 0.8.0 | The drop is unnamed. |
 
 ## What went wrong

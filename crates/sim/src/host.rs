@@ -153,7 +153,8 @@ impl Host {
             }
             let named =
                 Some(std::mem::take(&mut ring.dropped_traces)).filter(|all| all.len() as u64 == ring.dropped_records);
-            if named.is_none() {
+            // A small pool soon forgets the names.
+            if named.is_none() || ring.dropped_records > 0 && scenario.has_small_pools() {
                 history.unnamed_drops.add(time, time);
             }
             self.fed_bytes += ring.records.len();

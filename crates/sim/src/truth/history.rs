@@ -47,7 +47,7 @@ pub struct HostHistory {
     pub poolless: Periods,
     /// When its agent read in a ring that records had been dropped. The ring does not say when.
     pub drops_noticed: Periods,
-    /// Those of them whose traces the agent did not learn, or that came before its last start.
+    /// Those of them whose traces the agent did not learn or may have forgotten, or that came before its last start.
     pub unnamed_drops: Periods,
     /// When it told a coordinator that most of its room for pins was taken.
     pub short_of_pins: Periods,
