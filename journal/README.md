@@ -76,6 +76,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Late coordinators](late-coordinators.md)
 - [Late pins in an overload](late-pins.md)
 - [An answer that is true by itself, and goes ahead of pieces](answers-ahead-of-pieces.md)
+- [A starved agent's order of work, its CPU and its weight](a-starved-agent.md)
 - [Bounding the records under way on a narrow link (failed)](narrow-links.md)
 - [One slow connection](one-slow-connection.md)
 - [Pacing a failover](pacing-a-failover.md)

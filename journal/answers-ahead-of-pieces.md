@@ -44,3 +44,18 @@ An ordinary trace raises no alert, since its round follows its last record. A tr
 | All hits after the pieces | A hit and then its piece, in one turn | A second ask |
 
 A further case has the host give up or evict the pin after its claim. No shortcut was tried against that one.
+
+## On real processes
+
+The simulator and the scripted tests had passed the earlier attempt, so its case also ran on a cluster of three hosts. Each of 9,000 traces got a second visit on a host that had sent its piece, 3.5 to 5.2 s after the trigger.
+That host's agent was stopped for 0.4 to 1.9 s at a time, and ran for 3 ms in between. Every revision was read, and every trace ended whole and `complete`.
+
+| Programs | Traces with a `complete` revision that lacked the second visit |
+| --- | --- |
+| Answers first, with no alert for a subscribed trace | 669 |
+| This change | 0 |
+| With the rulings that lift a participant's gap | 0 |
+| These agents under coordinators of 0.8.0 | 0 |
+| Agents of 0.8.0 under these coordinators | 0 |
+
+Of 400 seeds of `--starved`, none gave a false `complete` or lost work. [A starved agent](a-starved-agent.md) has the gain in a storm. There a healthy trace still takes 1.01 verdicts and no reopening.
