@@ -132,7 +132,7 @@ fn a_log_is_a_queue_whose_snapshots_stay_as_they_were() {
             log.push_back(2 * step);
             model.push_back(2 * step);
         }
-        if step % 3 == 2 || step >= 300 && !model.is_empty() {
+        if (step % 3 == 2 || step >= 300) && !model.is_empty() {
             log.pop_front();
             model.pop_front();
         }
