@@ -86,6 +86,7 @@ Each file records one decision: the problem, every option with its numbers, and 
 - [Shedding on delay, and only on our own](shedding-on-delay.md)
 - [A trace stays with the coordinator that has pulled it](stable-owners.md)
 - [An agent that is short of CPU](starved-agents.md)
+- [An agent that falls behind stays behind](an-agent-that-falls-behind.md)
 - [Three bounds on admission, in place of one limit](three-bounds-on-admission.md)
 - [A slow coordinator loses its share](weighing-coordinators.md)
 - [Fewer coordinators, and as many store nodes](how-many-coordinators.md)

@@ -38,6 +38,19 @@ A draft needs its gaps, and routes must not be learnt from a trace whose silent 
 
 Cure 4 was not in the plan, and was the largest. On real processes, with three of eleven agents stopped in the same way, cure 6 took the verdicts from 2.9 to 2.1 a trace, against 1.7 with prompt hosts.
 
+`storm-starved` has five hot agents that get about the CPU that they need. These are three alternate runs of each build, with all the cures, on a machine of their own.
+
+| | d851fbb3 | d7ac73f7 |
+| --- | --- | --- |
+| The coordinators' CPU for a trace, in controls | 1.62; 1.53; 1.83 | 1.12; 1.11; 1.02 |
+| Verdicts for a trace | 6.1; 4.8; 8.9 | 1.8; 1.2; 1.4 |
+| Reads of the store for a trace | 0.47; 0.30; 0.64 | 0.07; 0.01; 0.04 |
+| Whole in 10 s | 99.94; 100; 99.99% | 99.62; 100; 100% |
+| `complete` in 10 s: all | 50; 88; 52% | 96.5; 99.95; 99.4% |
+| The same on other hosts | 67; 98.9; 90% | 98.9; 100; 100% |
+
+Answers that pass pieces gave a ratio of 2.0 by themselves, in other runs. A trace whose own piece is late is still judged several times, and read back: with agents that get two thirds of what they need, the ratio is 1.3.
+
 ## The wrong guess: that verdicts were the cost
 
 With those cures the small case still took 1.6 times the CPU. The further verdicts explained 15 µs of 320. A profile showed two costs that depend on time, and not on traces:
