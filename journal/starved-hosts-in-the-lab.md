@@ -41,3 +41,8 @@ Of the first 600 seeds, 31 failed. In each a seal was late, because hosts that a
 
 **The fault alone was not enough.** We put the earlier cure back, so that an agent answers before it sends its pieces. Only one seed in 300 then gave a false `complete`, since nearly every trace had some other gap.
 So half of the seeds now have three hosts, one starved agent, no other fault and no stock SDK, and deliver every message again. With those, 10 of the first 120 seeds catch that cure. The tests run the first 100, of which five do.
+
+## The scenarios of pressure, before this work
+
+0.9.0's first changes to admission had never run under them. We ran each once on f6b8e1ed, with links as the bound, beside other work on the machine. The capacity was 2,817 traces/s.
+`twice`, `thrice`, `zone`, `burst`, `errors` and `slow` passed. `stalls` failed with 12.6% of its traces late, where d851fbb3 had 9% in its one run. `outage` and the bound on CPU were not run.

@@ -205,7 +205,7 @@ d851fbb3 runs on the same machines in turn, so that the machines' share is known
 ## The first answers: the hot agent, and the deciding thread
 
 Three runs on one set of 75 machines, in this order, unthinned and with the giants. b8b4b518 has answers that pass pieces, one judgment of silence for each batch, and rings that name what they drop.
-Each run drained before it was judged. The lab read back 60,000 to 103,000 traces, spread evenly over the load. It found no false `complete` and no lost span, and each of those requests was stored or refused by name.
+Each run had three minutes to drain before it was judged. The lab read back 60,000 to 103,000 traces, spread evenly over the load. It found no false `complete`, and each of those requests was stored or refused by name.
 
 | | d851fbb3, healthy | b8b4b518, healthy | b8b4b518, a zone's loss |
 | --- | --- | --- | --- |
@@ -220,7 +220,7 @@ Each run drained before it was judged. The lab read back 60,000 to 103,000 trace
 | Rings that overflowed | 0 | 2 | 0 |
 | The last work ended, after the load | 57 s | Not within 203 s | 88 s |
 
-**The two healthy runs do not compare.** The same machines lost different amounts of time five minutes apart. In d851fbb3's run no hot agent fell behind for long, and that build then met every required figure. In the other, two did.
+**The two healthy runs do not compare.** The same machines lost different amounts of time five minutes apart. In d851fbb3's run no hot agent fell behind for long, and that build was then whole and in time. In the other, two did.
 
 **A hot agent that falls behind once stays behind.** One needed 0.23 of a core while it was prompt. Its machine then lost 26 to 38% of its time for 45 s. The agent's need rose to 0.56 and then 0.74, and it stayed saturated to the end, even when only 9% was stolen.
 In saturated agents of the next run, unpacking old segments took 11 to 16% of the time and walking the index's chains 12 to 13%, against 7 and 9% in a prompt one. The rest of the profile is flat.
@@ -232,7 +232,7 @@ In saturated agents of the next run, unpacking old segments took 11 to 16% of th
 | 110 on | Their pins ran out. 423,000 slow triggers were refused as `pin_space`, and then 554,000 as `overload`, while a third of the coordinators' time was idle. |
 | After the load | An idle tier made the later revisions at about 7,000 a second. After 203 s it had made 2.9 million in all, and 14,000 traces and 79,000 pins were left. |
 
-The coordinators' CPU no longer triples: the parts took 1.6 cores each, against 3.2 in the earlier run with such hosts.
+The parts took 1.6 cores on each coordinator, against 3.2 in the earlier run with such hosts. We took that for the end of the tripled work, but the next runs had more late hosts, and the parts took 2.6.
 
 **A zone's loss stopped the tier for five seconds, and halved it for thirty more.** Before the loss it stored 74,000 traces a second, 99% of them `complete` at once.
 
@@ -242,8 +242,78 @@ The coordinators' CPU no longer triples: the parts took 1.6 cores each, against 
 | 5 to 10 | 2,000 | The deciding thread was full or did not answer, while the parts took 0.2 to 0.6 of a core. Each backlog reached its bound of 80,000, and 79,000 errors a second were refused. |
 | 10 to 42 | 30,000 to 60,000 | The deciding thread was 75 to 100% busy, against 22 to 48% before. Each coordinator got up to 230,000 offers a second, in place of 30,000. Together they read up to 39,000 stored traces a second. |
 
-The relays' handshakes are a suspect, and not a proven cause. Twenty sampled traces of the dead coordinators kept an `evicted` doubt for good.
+The relays' handshakes are a suspect, and not a proven cause. Twenty sampled traces kept an `evicted` doubt for good.
 
 **Across machines the lab cannot tell whether a `late` gap is true,** since it does not see an agent wait for a core. It counted 17,205, 42,734 and 2,852 untrue gaps, and 737 wrong reasons. All that it printed were `late` gaps, of hot hosts or of hosts on a stalled machine. It now counts those under a name of their own.
 
 **The player cannot be made much cheaper.** It takes 2.3 cores on each machine of hosts. In a profile, about 60% of that is the SDK, mostly in cache misses, since one thread records for 36 applications. The lab's own planning and content take about 30%. We left it as it is.
+
+## The second answers: no better than d851fbb3
+
+Three runs of 150 s on a new set of 75 machines, in this order. bbf9316a has this release's agent, coordinator and store. It adds three things to b8b4b518: an agent that is behind sends its newest pieces first, agents dial fewer relays to a dead coordinator, and a storm's frames are fewer.
+These machines were worse. One coordinator's tunnel was 80% busy at 120 MB/s, and several hot agents had no slack. **All three runs failed, and none had drained three minutes after its load.**
+
+| | bbf9316a, a zone's loss | bbf9316a, healthy | d851fbb3, healthy |
+| --- | --- | --- | --- |
+| Most stolen: a coordinator; a store node; a machine of hosts | 11%; 24%; 22% | 10%; 32%; 27% | 4%; 32%; 25% |
+| Whole in 10 s: all; errors | 52.6%; 75.0% | 48.9%; 62.1% | 75.2%; 85.9% |
+| `complete` in 10 s | 22.3% | 6.9% | 5.9% |
+| Triggers refused: slow; error | 58%; 8.6% | 40%; 4.2% | 22%; 0.04% |
+| Stored a second | 70,000, and then 38,000 | 56,000 | 64,000 |
+| Verdicts; reads of the store; partial revisions, for a first revision | 2.2; 0.39; 0.13 after the loss | 3.3; 0.27; 0.39 | 5.4; 0.24; 0.16 |
+| Cores: coordinators; store nodes; agents | 20.9; 13.2; 123 | 26.9; 18.7; 129 | 30.3; 18.9; 129 |
+| Rings that overflowed | 2 | 8 | 3 |
+| Traces; pins left 206 s after the load | 9,500; 85,000 | 178,000; 2,090,000 | 22,000; 99,000 |
+| Requests that the player left out | 0.4% | 0.6% | 0.6% |
+| Traces read back | 45,554 | 20,469 | 33,780 |
+
+The lab found no false `complete`, and each request that it read back was stored or refused by name. That says little about lost spans, since the lab excuses a host whose ring overflowed, and a revision that says `evicted`.
+In bbf9316a's healthy run its last lookup of all the other traces ran out of time. In each healthy run one sampled trace still had a gap for work that had ended. d851fbb3 had no run with a zone's loss: we spent that run on the healthy comparison.
+
+**The two healthy runs are one pair, but they suggest that this release is worse once hot agents are saturated.** It made fewer verdicts. Yet it stored less, so a stored trace cost the coordinators the same 480 µs. It refused a hundred times as many errors, most of them because hot hosts had no room for pins.
+Our guess is untested. A seal that no longer waits for a hot host's piece needs a second ask and a second revision, and keeps its pin until then. So the host that is short of CPU gets more to do.
+
+### The table: bbf9316a, healthy
+
+The limit is 5.6 s, as above. The stages are of seconds 25 to 165, and d851fbb3's on the same machines are in brackets.
+
+| Stage of a trace, s | Limit | Half | 90% | 99% | 99.9% |
+| --- | --- | --- | --- | --- | --- |
+| From the trigger to its turn | 0.001 | 0.16 (0.15) | 1.33 (0.63) | 8.4 (5.3) | 18.8 (16.2) |
+| To the last change of its facts | 0.012 | 0.02 (0.02) | 0.27 (0.46) | 1.5 (4.5) | 3.6 (6.7) |
+| Roll calls and the wait | 5.6 | 6.67 (6.64) | 7.82 (7.35) | 15.3 (10.0) | 19.5 (19.0) |
+| The commit | 0.006 | 0.38 (0.41) | 0.97 (0.86) | 2.3 (1.7) | 3.9 (2.9) |
+| **To a reader** | **5.6** | **7.48 (7.39)** | | **15.1 (14.3)** | Slowest 101 (82) |
+
+| Machines | Computing: half; 90%; most | Of that, the product, in cores | Stolen: half; 90%; most | Idle | Sending, MB/s | Disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| 56 for hosts | 74; 85; 88% | 2.3, and the player 2.4 | 2; 8; 27% | 23% | 14 | None |
+| 6 coordinators | 78; 79; 79% | 4.9: parts 2.6, packing and deciding 1.4, links 0.7 | 3; 10; 10% | 20% | 211 | None |
+| 12 store nodes | 31; 36; 36% | 1.6, with 1.1 for readers and searches | 6; 27; 33% | 65% | 65 | Writes 101 MB/s, reads 198, 41% busy |
+
+The tunnel took 0.4 to 0.8 of a core on each machine. A coordinator's threads together waited for a core for 4.3 s in each second.
+For comparison, d851fbb3's stages on the first set of machines had a 99% of 0.29, 0.61, 6.97 and 1.13 s. Its coordinators computed for 63% of the time there, with 1.5 cores for the parts.
+
+**The last were last because seven hot agents had no time left.** Each ran or waited for a core for at least 94% of the storm. Stolen time was not the whole cause:
+
+| Agent | Its machine lost | It ran; waited, in each second | In d851fbb3's good run, on the first set |
+| --- | --- | --- | --- |
+| host-820 | 3% | 0.71; 0.26, and 0.90; 0.09 by the end | 0.46; 0.31 |
+| host-20 | 4% | 0.58; 0.37 | 0.37; 0.15 |
+| host-400 | 11% | 0.34; 0.64 | 0.22; 0.34 |
+| host-822 | 27% | 0.37; 0.58 | About 0.26; 0.19 |
+
+In two profiles of host-20 while it was saturated, walking the index's chains took 12 and 23% of its time, the pins' timers 7 and 3%, and the sweep 3 and 9%.
+A coordinator's profile, from the runs with a zone's loss, is flat: the packer's two busiest functions lead it, with 8 to 13%.
+
+**The zone's loss began better, and did not recover.** The tier was already refusing slow traces before the loss. In the ten seconds after it, the four survivors stored about 31,000 traces a second, where b8b4b518's had stored 2,000 to 13,000. Their tunnels dropped 2,000 to 5,000 packets a second, and one turned away 950 relays in five seconds.
+They then stayed at 35,000 to 41,000 a second, at 82% of their machines. A stored trace took 5.9 offers and 0.58 holds, and the deciding thread was 50 to 100% busy.
+
+### What stands in the way
+
+1. **A hot agent's one thread, whose cost rises as it falls behind.** The hottest need 0.35 to 0.5 of a core while they are prompt, and up to 0.9 once they are behind. Nothing takes work from them until their pins run out.
+2. **Later revisions are far slower than first ones.** An idle tier makes about 7,000 a second. A minute of one late host leaves minutes of backlog, and by then the pools have evicted what a revisit asks about. It then adds an `evicted` doubt for good.
+3. **A coordinator's CPU.** A stored trace takes 270 µs when hosts are prompt, so four survivors would need 5 cores each, beside a tunnel that takes 0.8. Offers and holds then raise that to 530 µs.
+4. **The machines.** One build was 99.998% whole on one set and 75% on another. A comparison at this size needs several alternate pairs, and one run takes 50 to 80 core-hours.
+
+`storm-starved` did not predict the first two. Its load lasts 30 s, in which no pool evicts and no host runs out of pins.
