@@ -1,5 +1,6 @@
 //! The agent's side of its links: which coordinators are alive, and which owns a trace.
 
+use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
@@ -8,7 +9,6 @@ use backtrail_model::version::Version;
 use backtrail_model::{HostId, Rank, TraceId};
 use backtrail_wire::link::{RollCall, Share, Shares, ToAgent, ToCoordinator};
 
-use super::piece_queue::PieceQueue;
 use super::pin::{Offered, Pin, Subscription};
 use super::window::Window;
 use super::{Agent, Now};
@@ -67,10 +67,10 @@ pub struct Link {
     pinged_ms: Option<u64>,
     /// The generation of each source as this link knows it, or zero.
     pub sources_sent: Vec<u32>,
-    /// Subscriptions with records to send.
-    pub turns: PieceQueue,
-    /// The pins whose subscriptions are owed a piece, which waits neither for an allowance nor for room on the link.
-    pub owed: PieceQueue,
+    /// Subscriptions with records to send, by rank.
+    pub turns: [VecDeque<u64>; Rank::ALL.len()],
+    /// The pins whose subscriptions are owed a piece, which waits neither for an allowance nor for room on the link. By rank.
+    pub owed: [VecDeque<u64>; Rank::ALL.len()],
     /// Its coordinator takes an answer for the end of every piece that is owed, as 0.8.0 does.
     pub needs_pieces_first: bool,
     /// The roll calls and pings that the next [`Agent::advance`] answers.
@@ -134,7 +134,8 @@ impl Link {
     }
 
     fn has_work(&self) -> bool {
-        self.owed.len() > 0 || !self.is_congested && self.turns.len() > 0
+        let has_any = |queues: &[VecDeque<u64>]| queues.iter().any(|queue| !queue.is_empty());
+        has_any(&self.owed) || !self.is_congested && has_any(&self.turns)
     }
 }
 
@@ -252,27 +253,19 @@ impl Links {
     }
 
     /// Queues each subscription that has records to send, or news that must not wait for its turn.
-    pub fn schedule(&mut self, hash: u64, pin: &mut Pin, now_ms: u64) {
-        let (may_send, rank) = (!self.awaits_rules, pin.urgency());
+    pub fn schedule(&mut self, hash: u64, pin: &mut Pin) {
+        let may_send = !self.awaits_rules;
         for subscription in pin.subscriptions.iter_mut().filter(|it| it.ticket != Subscription::QUEUED) {
             let link = &mut self[usize::from(subscription.link)];
             let has_more = subscription.caught_up != pin.records.version;
             if has_more && may_send && subscription.enqueue() {
-                link.turns.push(rank, hash, now_ms);
+                link.turns[pin.rank as usize].push_back(hash);
             }
             let has_crumbs = usize::from(subscription.crumbs_sent) < pin.learnt.crumbs.len();
             subscription.owed |= has_more && (has_crumbs || !subscription.told_more);
             subscription.owed |= pin.records.evicted && !subscription.told_evicted;
-            if subscription.owed {
-                link.owed.push(rank, hash, now_ms);
-            }
+            link.owed[pin.rank as usize].extend(subscription.owed.then_some(hash));
         }
-    }
-
-    /// Whether more pieces wait for this agent's own time than a few turns send.
-    pub fn are_behind(&self) -> bool {
-        const MANY_PIECES: usize = 512;
-        self.iter().filter(|link| !link.is_congested).map(|link| link.turns.len()).sum::<usize>() > MANY_PIECES
     }
 
     pub fn deadline_ms(&self, now_ms: u64) -> Option<u64> {

@@ -26,7 +26,6 @@ mod open_counts;
 mod open_visits;
 mod patience;
 mod piece;
-mod piece_queue;
 mod pin;
 mod pin_redactor;
 mod pins;

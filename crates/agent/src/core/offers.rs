@@ -21,12 +21,6 @@ impl Pending {
 }
 
 impl Pin {
-    /// Whether it has been released with records unstored, is not on offer, and has not waited for too long.
-    fn may_wait_for_time(&self, now_ms: u64) -> bool {
-        const LONGEST_MS: u64 = 30_000;
-        self.offered.is_none() && self.late.released_ms.is_some_and(|since_ms| now_ms < since_ms + LONGEST_MS)
-    }
-
     /// Its [`Offered::moves`] once it is offered to `owner`.
     fn moves_to(&self, owner: usize) -> u8 {
         self.offered.map_or(0, |last| last.moves.saturating_add(u8::from(usize::from(last.link) != owner)))
@@ -84,7 +78,7 @@ impl Agent {
         for hash in touched.drain(..) {
             let Some(pin) = self.pins.get_mut(hash) else { continue };
             if std::mem::take(&mut pin.listing.touched) {
-                self.links.schedule(hash, pin, self.now.ms);
+                self.links.schedule(hash, pin);
                 let is_shared = pin.subscriptions.len() > 1;
                 let due_ms = self.review(hash);
                 self.pins.set_timer(hash, due_ms);
@@ -124,10 +118,6 @@ impl Agent {
             Phase::Collected => self.links.set_offered(pin, None, now_ms),
             Phase::Orphaned => return self.offer_at(Timer::Orphan, hash),
             Phase::Held if pin.due_ms(Timer::Hold) > Some(now_ms) => return pin.due_ms(Timer::Hold),
-            // Each offer brings a further ask, which an agent that is behind would leave unanswered too.
-            Phase::Unstored if pin.may_wait_for_time(now_ms) && !self.is_in_a_hurry && self.links.are_behind() => {
-                return Some(now_ms + LATER_RETRY_MS / 2 + hash % LATER_RETRY_MS);
-            }
             Phase::Unstored => {
                 let may_rest = pin.revisions.shows_running || !self.is_in_a_hurry;
                 let interval_ms = (self.real_horizon_ms() / 4).min(LONGEST_LATE_MS);

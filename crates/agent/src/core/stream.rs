@@ -1,5 +1,7 @@
 //! Answering a coordinator: subscriptions, and pieces within their allowance.
 
+use std::collections::VecDeque;
+
 use backtrail_model::record::{Body, Record, records};
 use backtrail_model::{Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
@@ -82,7 +84,7 @@ impl Agent {
         let Some(pin) = self.pins.get_mut(hash) else { return };
         if let Some(place) = pin.subscription(link).filter(|&place| pin.subscriptions[place].ticket == ticket) {
             pin.subscriptions[place].allowed = allowance;
-            self.links.schedule(hash, pin, self.now.ms);
+            self.links.schedule(hash, pin);
         }
     }
 
@@ -92,14 +94,14 @@ impl Agent {
         let (mut work, slice) = (0, SLICE_BYTES >> self.slice_halvings);
         while work < slice
             && !self.links[link].is_congested
-            && let Some(hash) = self.links[link].turns.take(self.now.ms)
+            && let Some(hash) = take_next(&mut self.links[link].turns)
         {
             work += self.send_piece(link, hash, true);
         }
         let Link { needs_pieces_first, pings, ref roll_calls, .. } = self.links[link];
         let (mut work, must_send_all) = (0, needs_pieces_first && pings + roll_calls.len() > 0);
         while (work < slice || must_send_all)
-            && let Some(hash) = self.links[link].owed.take(self.now.ms)
+            && let Some(hash) = take_next(&mut self.links[link].owed)
         {
             work += self.send_piece(link, hash, false);
         }
@@ -109,11 +111,15 @@ impl Agent {
         self.trim_turns(link);
     }
 
-    /// Subscriptions that end while a link is congested or the agent is behind leave their turns behind.
+    /// Subscriptions that end while a link is congested leave their turns behind.
     fn trim_turns(&mut self, place: usize) {
-        let Link { turns, owed, outstanding, .. } = &mut self.links[place];
-        let is_subscribed = |hash| self.pins.get(hash).is_some_and(|pin| pin.subscription(place).is_some());
-        [turns, owed].into_iter().for_each(|queue| queue.trim(64 + 4 * *outstanding, is_subscribed));
+        let link = &mut self.links[place];
+        for turns in link.turns.iter_mut().filter(|turns| turns.len() > 64 + 4 * link.outstanding) {
+            let mut seen = std::collections::BTreeSet::new();
+            turns.retain(|&hash| {
+                self.pins.get(hash).is_some_and(|pin| pin.subscription(place).is_some()) && seen.insert(hash)
+            });
+        }
     }
 
     /// Sends the subscription's next records if it is its turn, and otherwise the piece that it may be owed. That is
@@ -123,7 +129,6 @@ impl Agent {
         let awaits_rules = self.links.awaits_rules;
         let Some(pin) = self.pins.get_mut(hash) else { return 0 };
         let Some(place) = pin.subscription(link) else { return 0 };
-        let urgency = pin.urgency();
         let (subscription, link) = (&mut pin.subscriptions[place], &mut self.links[link]);
         let left = subscription.left(pin.records.bytes);
         let may_send = is_turn || subscription.owed && !link.is_congested && left <= MAX_PIECE_BYTES as u64;
@@ -149,7 +154,7 @@ impl Agent {
         }
         let more = subscription.caught_up != pin.records.version;
         if more && !awaits_rules && subscription.enqueue() {
-            link.turns.put_back(urgency, hash, self.now.ms);
+            link.turns[pin.rank as usize].push_back(hash);
         }
         if more && has_records && (left > LARGE_PIECE_BYTES || subscription.sent >= subscription.allowed) {
             let wait_ms = if left > LARGE_PIECE_BYTES { LARGE_ROUND_TRIP_MS } else { ROUND_TRIP_MS };
@@ -198,6 +203,11 @@ impl Agent {
         self.follow_links(hash);
         work
     }
+}
+
+/// The first pin of the highest rank.
+fn take_next(by_rank: &mut [VecDeque<u64>]) -> Option<u64> {
+    by_rank.iter_mut().rev().find_map(VecDeque::pop_front)
 }
 
 fn parsed(bytes: &[u8]) -> impl Iterator<Item = Record<'_>> {

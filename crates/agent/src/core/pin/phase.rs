@@ -1,7 +1,5 @@
 //! Why a pin exists, and when it must next be looked at.
 
-use backtrail_model::Rank;
-
 use super::{Asked, Pin, Subscription};
 
 /// A link loses nothing, and pings find a dead coordinator, so one that is live and has not answered is most likely
@@ -65,11 +63,6 @@ impl Pin {
             Self { subscriptions, .. } if !subscriptions.is_empty() || is_running() => Phase::Idle,
             _ => Phase::Over,
         }
-    }
-
-    /// Its rank among the pieces to send, or `None` once a revision has been stored without some of its records.
-    pub fn urgency(&self) -> Option<Rank> {
-        (!self.revisions.may_exist || self.late.released_ms.is_none()).then_some(self.rank)
     }
 
     /// When a timer ends, if it is running.

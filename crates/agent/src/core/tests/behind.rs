@@ -66,62 +66,6 @@ fn no_slow_traces_piece_goes_while_an_errors_waits() {
     assert!(classes.len() == 2_999 && classes.iter().rev().is_sorted());
 }
 
-/// An agent with very little time, which sends a few pieces in each turn.
-fn starved() -> Rig {
-    let mut rig = Rig::new(16 << 20);
-    rig.record(&Vec::from_iter((1..3_000).map(|trace| span(trace, 0, 30))));
-    rig.agent.slice_halvings = 4;
-    rig
-}
-
-fn ask_for(rig: &mut Rig, traces: std::ops::Range<u64>) {
-    traces.for_each(|trace| rig.agent.receive(rig.now, 0, ask(trace, trace, Class::Error)));
-    rig.advance();
-}
-
-fn has_sent(rig: &mut Rig, trace: u64) -> bool {
-    rig.pieces().iter().any(|piece| piece.ticket == Ticket(trace) && !piece.records.is_empty())
-}
-
-#[test]
-fn an_agent_that_is_seconds_behind_sends_the_pieces_that_can_still_be_in_time() {
-    for (behind_ms, is_sent) in [(1_000, false), (4_500, true)] {
-        let mut rig = starved();
-        ask_for(&mut rig, 1..2_000);
-        rig.now.ms += behind_ms;
-        ask_for(&mut rig, 2_000..2_001);
-        assert_eq!(has_sent(&mut rig, 2_000), is_sent, "{behind_ms} ms");
-    }
-}
-
-/// The trace is stored without its piece.
-fn miss_seal(rig: &mut Rig, trace: u64) {
-    let outcome = Outcome::Stored { class: Class::Error, by: None, taken: 0 };
-    rig.agent.receive(rig.now, 0, ask(trace, trace, Class::Error));
-    rig.agent.receive(rig.now, 0, ToAgent::Release { trace: id(trace), ticket: Some(Ticket(trace)), outcome });
-}
-
-#[test]
-fn a_first_revisions_piece_goes_before_those_that_have_missed_their_seals() {
-    let mut rig = starved();
-    (1..2_000).for_each(|trace| miss_seal(&mut rig, trace));
-    ask_for(&mut rig, 1..2_001);
-    assert!(has_sent(&mut rig, 2_000));
-}
-
-#[test]
-fn an_agent_offers_what_has_missed_its_seal_once_it_has_caught_up() {
-    let mut rig = starved();
-    let is_offered = |rig: &Rig| rig.sent.iter().any(|(_, it)| matches!(it, ToCoordinator::Offer(_)));
-    miss_seal(&mut rig, 1);
-    ask_for(&mut rig, 2..2_000);
-    rig.now.ms += 3_000;
-    rig.advance();
-    assert!(!is_offered(&rig));
-    rig.wait(4_000);
-    assert!(is_offered(&rig));
-}
-
 /// How many pieces were sent before the first pong, and before the first answer to a roll call.
 fn pieces_before_the_answers(rig: &Rig) -> [Option<usize>; 2] {
     let before = |is_meant: fn(&ToCoordinator) -> bool| {
