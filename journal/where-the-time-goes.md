@@ -250,7 +250,7 @@ The relays' handshakes are a suspect, and not a proven cause. Twenty sampled tra
 
 ## The second answers: no better than d851fbb3
 
-Three runs of 150 s on a new set of 75 machines, in this order. bbf9316a has this release's agent, coordinator and store. It adds three things to b8b4b518: an agent that is behind sends its newest pieces first, agents dial fewer relays to a dead coordinator, and a storm's frames are fewer.
+Three runs of 150 s on a new set of 75 machines, in this order. bbf9316a has this release's coordinator and store. Its agent's order of pieces was [undone afterwards](an-agent-that-falls-behind.md). It adds three things to b8b4b518: an agent that is behind sends its newest pieces first, agents dial fewer relays to a dead coordinator, and a storm's frames are fewer.
 These machines were worse. One coordinator's tunnel was 80% busy at 120 MB/s, and several hot agents had no slack. **All three runs failed, and none had drained three minutes after its load.**
 
 | | bbf9316a, a zone's loss | bbf9316a, healthy | d851fbb3, healthy |
