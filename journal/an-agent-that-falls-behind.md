@@ -29,7 +29,7 @@ Each pair favours the new order, but every run was better than the one before it
 
 **We undid it.** In the healthy storm, the build with it refused 4.2% of the error triggers, most for want of pins, where d851fbb3 refused 0.04% on the same machines. The build before it refused none, on better machines.
 A pin that has missed its seal stays until its piece is stored, and this change put that off for up to 30 s. That is a suspicion and no proof: the agent without it has not been run on those machines, and the seal's fixed deadline is as likely a cause.
-It cost three runs at full size, which now describe a build that is not this release's.
+The cost is that two runs at full size describe an agent that is not this release's.
 
 ## The wrong guess
 
