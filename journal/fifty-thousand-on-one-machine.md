@@ -77,3 +77,32 @@ A draft is shown when its walk ends, and `storm-drafts` had only 50 ms to spare.
 
 - We expected one of the bounds, since the manual gives 50,000 traces/s as the room of the defaults. That is the room of each coordinator.
 - We expected the shortcuts between plans to save a tenth of the lab, since 6% of its samples lay on one load from the index. The samples moved to the next load.
+
+## The last comparison
+
+Three alternate runs of each build, at 200 hosts for 25 s, in the order of the columns and then of the figures. The machine lost 69 s of CPU in d851fbb3's first run and 19 s in bbf9316a's, and under 8 s in the others.
+
+| | d851fbb3 | bbf9316a |
+| --- | --- | --- |
+| 25,000: cores for coordinators | 5.15; 4.22; 4.32 | 3.80; 3.75; 4.04 |
+| For store nodes | 2.49; 1.57; 1.62 | 1.69; 1.64; 1.76 |
+| For agents | 9.82; 6.76; 6.78 | 6.40; 6.20; 6.70 |
+| 50,000: `complete` in 10 s | 31; 68; 56% | 86; 82; 60% |
+| Traces refused, in thousands | 470; 300; 275 | 49; 129; 330 |
+| Untrue gaps | 6,307; 73; 6,615 | 1,776; not seen; 1,486 |
+| `storm-starved`: CPU for a trace, in controls | Not run | 0.95; 1.04; 0.99 |
+| Whole; `complete` on other hosts | Not run | 100% in each run |
+
+Only each run's first violation was printed. Nobody has followed up the untrue gaps at 50,000.
+
+The manual's earlier table compared 04577e78 with 0.7.0:
+
+| 200 hosts, traces/s | | Commit 04577e78 | 0.7.0 |
+| --- | --- | --- | --- |
+| 25,000 | `complete` in 10 s | 100% in each run | 100% in each run |
+| | Cores for coordinators | 4.2 (4.1–4.4) | 4.0 (4.0–4.3) |
+| | Cores for store nodes | 1.6 (1.5–1.7) | 1.5 (1.5–1.5) |
+| | Cores for agents | 6.6 (6.5–7.0) | 9.2 (9.2–9.7) |
+| 50,000 | `complete` in 10 s | 67% (49–69) | 51% (44–57) |
+
+Every run at 25,000 passed. Every run at 50,000 failed, refused about 280,000 traces, and had untrue gaps.
