@@ -62,6 +62,18 @@ With those cures the small case still took 1.6 times the CPU. The further verdic
 
 The first had nothing to do with lateness. The log was simply longer in the case's second half, so a part of the 1.5 that had been measured was the order of its two halves.
 
+## The small case still fails
+
+Three of eleven agents are stopped for 3.3 s of every 3.5 s, at 1,500 traces/s. It must take under 1.3 times the CPU of prompt hosts. These are single runs of release builds, and only the second had the machine to itself.
+
+| | d851fbb3 | 73e42291 |
+| --- | --- | --- |
+| The coordinators' µs for a trace: prompt; late | 335; 454 | 276; 389 |
+| The ratio | 1.36 | 1.41 |
+| Other hosts' traces that are `complete` in 10 s | 91.5% | 92.0% |
+
+So both halves became cheaper, and lateness still adds about 115 µs. Verdicts rose only from 1.73 to 2.21 for a trace, and reopenings not at all. We have no profile of what is left.
+
 ## One deadline
 
 With cheap lifts, a small fleet can name a late host at the deadline as a storm does. That deleted two tests for load, and the wait until 8 s of a coordinator whose hosts had lately been slow.
