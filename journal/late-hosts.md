@@ -114,3 +114,5 @@ The reviewer then removed 36 guards one at a time, and the scripted tests caught
 | Others | A batch with over 64 late hosts is reopened; a silent host is waited for only on its stream's link |
 
 The proof's model check does not call `Search::conclude`. A lift ignores a host's word that it has had nothing new, so a late host that remembers only seconds gets an `evicted` doubt where a prompt one would get none.
+
+On 73e42291's release build, the 22 earlier scripts for false `complete`s, lost entries and overload pass on real processes. No new tester has tried the design.
